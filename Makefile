@@ -14,20 +14,38 @@ build:
 # Package tests use all cores, so the tests on processes follow them. The fault suite checks response times, so it runs alone.
 # The race detector of Go 1.26.8 crashes when two goroutines of a synctest bubble receive from expired timers at once.
 SYNCTEST_ENVIRONMENT := $(if $(filter -race,$(TEST_FLAGS)),GOTOOLCHAIN=go1.27.3)
-.PHONY: test
-test:
-	$(SYNCTEST_ENVIRONMENT) go test -count=1 -timeout 60m $(TEST_FLAGS) $$(go list ./... | grep -v /realmlog/test/)
+# These packages take half of the CPU time of all package tests, and run in virtual time.
+ORCHESTRATOR_PATTERN := /internal/orchestrator(/scheduler|/jobspec|/model)?$$
+.PHONY: test test-packages test-orchestrator test-processes test-fault test-simulation test-modules
+test: test-packages test-orchestrator test-processes test-fault test-simulation test-modules
+# Each package runs one test per core. More packages at once starve the in-process realms beyond their timeouts.
+test-packages:
+	$(SYNCTEST_ENVIRONMENT) go test -p 6 -count=1 -timeout 60m $(TEST_FLAGS) $$(go list ./... | grep -v -E -e /realmlog/test/ -e '$(ORCHESTRATOR_PATTERN)')
+test-orchestrator:
+	$(SYNCTEST_ENVIRONMENT) go test -count=1 -timeout 80m $(TEST_FLAGS) $$(go list ./... | grep -E '$(ORCHESTRATOR_PATTERN)')
+test-processes:
 	$(SYNCTEST_ENVIRONMENT) go test -count=1 -timeout 60m $(TEST_FLAGS) $$(go list ./test/... | grep -v -e /test/simulation -e '/test/fault$$')
+test-fault:
 	go test -count=1 -timeout 60m $(TEST_FLAGS) ./test/fault
-	go test -timeout 60m $(filter-out -race,$(TEST_FLAGS)) ./test/simulation/...
+test-simulation:
+	go test -timeout 80m $(filter-out -race,$(TEST_FLAGS)) ./test/simulation/...
+	go test -timeout 60m $(filter-out -race,$(TEST_FLAGS)) ./internal/orchestrator -remote-mirrors
+test-modules:
 	for module in $(NESTED_MODULES); do go test -C $$module $(TEST_FLAGS) ./... || exit 1; done
+
+# For daily work: the tests of the packages that have changed since their last success, and the commands of the README on real processes.
+.PHONY: test-quick
+test-quick:
+	go vet ./...
+	go test $$(go list ./... | grep -v /realmlog/test/) ./test/architecture ./test/checker
+	go test -count=1 ./test/greenhouse ./test/interfaces
 
 # Runs all packages at once, with twice the fleets. A test can then exceed a timeout, but a wrong answer is still a bug.
 .PHONY: test-overloaded
 test-overloaded:
 	GOMAXPROCS=$$((2 * $$(nproc))) $(SYNCTEST_ENVIRONMENT) go test -count=1 -timeout 0 $(TEST_FLAGS) $$(go list ./... | grep -v /test/simulation)
 
-# Shows each bug under "Known issues" in the README. A test fails if its bug is gone.
+# Shows each known issue of the README, and each stop of docs/limits.md. A test fails if its bug is gone.
 .PHONY: test-known-issues
 test-known-issues:
 	go test -count=1 -v -run '^TestKnownIssue' $$(grep -rl --include='*_test.go' '^func TestKnownIssue' ./api ./client ./internal ./test | sed 's|/[^/]*$$||' | sort -u)
@@ -38,14 +56,11 @@ lint:
 	for architecture in $(DIST_ARCHITECTURES); do CGO_ENABLED=0 GOARCH=$$architecture go vet ./cmd/... ./client/... && CGO_ENABLED=0 GOARCH=$$architecture go build -o /dev/null ./cmd/realmlog || exit 1; done
 	for module in . $(NESTED_MODULES); do (cd $$module && go vet ./... && $(GOLANGCI_LINT) run ./...) || exit 1; done
 
-# Builds the previous release, and the commit that froze format version 2, from the git history.
-# The tests of upgrades are skipped without them.
-PREVIOUS_RELEASE := eaad2ed4857e4b7fb5436710d9cc1d5d7a39520d
-FORMAT_2_COMMIT := 8bd1efe9c997f08ad1e2c518342e818bb77fe69b
+# Builds the previous release from the git history. The tests of upgrades are skipped without it.
+PREVIOUS_RELEASE := 95c02e40747c04703379aa37b37937c802d66205
 .PHONY: build-release
-build-release: .tools/release/$(PREVIOUS_RELEASE)/realmlog .tools/release/$(FORMAT_2_COMMIT)/realmlog
-	ln -sf $(PREVIOUS_RELEASE)/realmlog .tools/release/realmlog
-	ln -sf $(FORMAT_2_COMMIT)/realmlog .tools/release/realmlog-format2
+build-release: .tools/release/$(PREVIOUS_RELEASE)/realmlog
+	ln -sf $(PREVIOUS_RELEASE)/realmlog .tools/release/realmlog-format2
 .tools/release/%/realmlog:
 	mkdir -p $(@D)/source
 	git archive --output $(@D)/source/source.tar $*
@@ -53,11 +68,11 @@ build-release: .tools/release/$(PREVIOUS_RELEASE)/realmlog .tools/release/$(FORM
 	CGO_ENABLED=0 go build -C $(@D)/source -trimpath -buildvcs=false -o ../realmlog ./cmd/realmlog
 	rm -r $(@D)/source
 
-# A shallow checkout lacks those commits, which is reported but is no failure.
+# A shallow checkout lacks that commit, which is reported but is no failure.
 .PHONY: build-release-if-available
 build-release-if-available:
-	@if git cat-file -e '$(PREVIOUS_RELEASE)^{commit}' 2>/dev/null && git cat-file -e '$(FORMAT_2_COMMIT)^{commit}' 2>/dev/null; then $(MAKE) build-release; else \
-		echo 'WARNING: UPGRADES ARE NOT TESTED. This checkout lacks commit $(PREVIOUS_RELEASE) or $(FORMAT_2_COMMIT); fetch its full history.' >&2; fi
+	@if git cat-file -e '$(PREVIOUS_RELEASE)^{commit}' 2>/dev/null; then $(MAKE) build-release; else \
+		echo 'WARNING: UPGRADES ARE NOT TESTED. This checkout lacks commit $(PREVIOUS_RELEASE); fetch its full history.' >&2; fi
 
 # Compares realmlog with NATS JetStream and etcd. PEERS_FLAGS=--help lists the flags.
 .PHONY: bench-peers build-peers
@@ -65,6 +80,12 @@ bench-peers: build-peers
 	@.tools/peers/bench-peers $(PEERS_FLAGS)
 build-peers: build .tools/peers/nats-server .tools/peers/etcd
 	CGO_ENABLED=0 go build -C benchmarks/peers -o ../../.tools/peers/bench-peers .
+
+# Compares the MQTT ingestion with that of NATS JetStream. MQTT_FLAGS=--help lists the flags.
+.PHONY: bench-mqtt
+bench-mqtt: build .tools/peers/nats-server
+	CGO_ENABLED=0 go build -C benchmarks/peers -o ../../.tools/peers/bench-mqtt ./mqtt
+	@.tools/peers/bench-mqtt $(MQTT_FLAGS)
 .tools/peers/nats-server: SERVER_PACKAGE := github.com/nats-io/nats-server/v2
 .tools/peers/etcd: SERVER_PACKAGE := go.etcd.io/etcd/server/v3
 .tools/peers/nats-server .tools/peers/etcd: benchmarks/peers/servers.mod
@@ -101,10 +122,10 @@ audit:
 
 .PHONY: lint-python
 lint-python:
-	ruff check examples test
-	ruff format --check examples test
+	ruff check examples python test
+	ruff format --check examples python test
 	mypy --strict examples
-	mypy --strict --ignore-missing-imports test/analytics
+	mypy --strict --ignore-missing-imports python/realmlog test/analytics/read_table.py test/analytics/python/job.py test/kafka
 
 .PHONY: soak-simulation
 soak: soak-simulation
@@ -122,7 +143,7 @@ dist:
 		name=realmlog-$(RELEASE)-linux-$$architecture; \
 		CGO_ENABLED=0 GOOS=linux GOARCH=$$architecture go build -trimpath \
 			-ldflags '-X github.com/kolvana/realmlog/internal/cli.release=$(RELEASE)' -o "$(DIST_DIR)/$$name/realmlog" ./cmd/realmlog; \
-		cp -R --parents README.md CHANGELOG.md deploy docs journal examples api/realmlogv1/*.proto \
+		cp -R --parents README.md CHANGELOG.md deploy docs journal examples python api/realmlogv1/*.proto \
 			benchmarks/README.md benchmarks/catchup.gnuplot experiments/derived-id-filters test/README.md test/compat/README.md "$(DIST_DIR)/$$name/"; \
 		tar -C "$(DIST_DIR)" --owner=0 --group=0 -czf "$(DIST_DIR)/$$name.tar.gz" "$$name"; \
 		rm -r "$(DIST_DIR)/$$name"; \
@@ -141,7 +162,7 @@ $(CONSOLE_DIR)/node_modules/.package-lock.json: $(CONSOLE_DIR)/package-lock.json
 test-browser:
 	go test -tags browser -count=1 $(TEST_FLAGS) ./test/browser
 
-# Needs pyarrow and duckdb in python3, or in the interpreter that REALMLOG_TEST_PYTHON names.
+# Needs pyarrow, duckdb, pip and setuptools in python3, or in the interpreter that REALMLOG_TEST_PYTHON names.
 .PHONY: test-analytics
 test-analytics:
 	go test -tags analytics -count=1 $(TEST_FLAGS) ./test/analytics

@@ -10,6 +10,9 @@ import "context"
 // expressions: {00..23}, {2027-01-01..2027-01-31}, {2027-01-01T00..2027-01-07T23},
 // {2027-01..2027-12} or {a,b,c}.
 //
+// A want, backfill or taint whose REALM is a pattern such as site-*, or a range, is an Operation.
+// The methods of its kind accept its ID, and return the sum of its requests.
+//
 // A want, run or backfill is named by its ID in the local realm, and by
 // REALM/ID in any realm. An ID never contains a slash, and a run ID is found in
 // any realm without the prefix.
@@ -23,6 +26,8 @@ type Builds interface {
 	DeleteJob(ctx context.Context, request JobRequest) (JobInfo, error)
 	// RebuildJob makes every realm that runs a job rebuild its instances of other code versions, with their consumers.
 	RebuildJob(ctx context.Context, request JobRequest) (JobInfo, error)
+	// RollBackJob ends the canary of a job. If it has none, it restores the definition that preceded the current one.
+	RollBackJob(ctx context.Context, request RollBackJobRequest) (JobInfo, error)
 	GetJob(ctx context.Context, request JobRequest) (JobInfo, error)
 	// ListJobs lists the jobs that a realm has published or has imported from trusted realms.
 	ListJobs(ctx context.Context, request BuildListRequest) (JobList, error)
@@ -36,7 +41,7 @@ type Builds interface {
 
 	GetRun(ctx context.Context, request GetRequest) (Run, error)
 	GetRunLogs(ctx context.Context, request RunLogsRequest) (RunLogs, error)
-	// CancelRun cancels a run of the local realm and the wants that wait for it.
+	// CancelRun cancels a run and the wants that wait for it. Another realm must trust the local one.
 	CancelRun(ctx context.Context, request CancelRequest) (Run, error)
 	ListRuns(ctx context.Context, request BuildListRequest) (RunList, error)
 
@@ -54,8 +59,12 @@ type Builds interface {
 	CancelBackfill(ctx context.Context, request CancelRequest) (Backfill, error)
 	ListBackfills(ctx context.Context, request BuildListRequest) (BackfillList, error)
 
+	// GetOperation returns the progress, by realm, of a want, backfill or taint for a realm pattern.
+	GetOperation(ctx context.Context, request GetOperationRequest) (Operation, error)
+	ListOperations(ctx context.Context, request BuildListRequest) (OperationList, error)
+
 	ListWorkers(ctx context.Context, request BuildListRequest) (WorkerList, error)
-	// DrainWorker stops or resumes the assignment of new runs to a worker of the local realm.
+	// DrainWorker stops or resumes the assignment of new runs to a worker, NAME or REALM/NAME. Another realm must trust the local one.
 	DrainWorker(ctx context.Context, request DrainWorkerRequest) (Worker, error)
 	// RenewWorker is called by a worker, so that it does not count as lost while it is idle.
 	RenewWorker(ctx context.Context, request RenewWorkerRequest) (WorkerRenewal, error)
@@ -74,7 +83,9 @@ const (
 	// MaxRunLogBytes bounds the captured standard output and error of a run.
 	MaxRunLogBytes = 256 << 10
 	// MaxRunInputs bounds the inputs of one run.
-	MaxRunInputs = 2_000
+	MaxRunInputs = 4_000
+	// MaxDiscoveredInputs bounds those of them that the job has reported as missing.
+	MaxDiscoveredInputs = 2_000
 	// MaxTaintPartitions bounds the partitions that the range of a taint names.
 	MaxTaintPartitions = 10_000
 	// MaxListedTaintPartitions bounds Taint.Partitions. The cascade itself has no bound.

@@ -61,6 +61,8 @@ type Partition struct {
 	CodeVersion string `json:"code_version,omitempty"`
 	// OmittedInputs are the optional inputs that the current instance was built without.
 	OmittedInputs []string `json:"omitted_inputs,omitempty"`
+	// Unconfirmed is true if the instance can be stale or tainted for a cause that only another realm can see. A want asks that realm.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
 	// Message says why the partition failed, is tainted or is stale, or that its inputs have several code versions.
 	Message   string    `json:"message,omitempty"`
 	UpdatedAt time.Time `json:"updated_at,omitzero"`
@@ -93,8 +95,8 @@ const (
 	TaintPreview TaintState = "preview"
 )
 
-// CreateTaintRequest invalidates the built instances of a partition or a range
-// within one realm, and everything built from them.
+// CreateTaintRequest invalidates the built instances of a partition or a range,
+// and everything built from them.
 type CreateTaintRequest struct {
 	ID        string `json:"id,omitempty"`
 	Partition string `json:"partition"`
@@ -121,6 +123,8 @@ type Taint struct {
 	CreatedAt           time.Time `json:"created_at,omitzero"`
 	// Message says why the taint failed.
 	Message string `json:"message,omitempty"`
+	// Progress is set for an Operation.
+	Progress *OperationProgress `json:"progress,omitempty"`
 }
 
 // TaintList is one page of taints, newest first within a realm.

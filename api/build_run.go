@@ -35,6 +35,9 @@ type Run struct {
 	Attempt    int        `json:"attempt"`
 	Inputs     []Instance `json:"inputs,omitempty"`
 	Output     *Output    `json:"output,omitempty"`
+	// CodeVersion and Sources are those of the job's definition.
+	CodeVersion string      `json:"code_version,omitempty"`
+	Sources     []JobSource `json:"sources,omitempty"`
 	// Reason classifies a failure or cancel, such as "exit_status", "timeout",
 	// "lease_expired" or "missing_inputs".
 	Reason          string    `json:"reason,omitempty"`
@@ -43,6 +46,9 @@ type Run struct {
 	StartedAt       time.Time `json:"started_at,omitzero"`
 	LastHeartbeatAt time.Time `json:"last_heartbeat_at,omitzero"`
 	EndedAt         time.Time `json:"ended_at,omitzero"`
+	// PendingDelivery is true while the realm of a live run has not answered a cancel by the local realm. Refusal says why it has refused one.
+	PendingDelivery bool   `json:"pending_delivery,omitempty"`
+	Refusal         string `json:"refusal,omitempty"`
 }
 
 // RunList is one page of runs, newest first within a realm: by their end in a list of a terminal state.
@@ -97,6 +103,9 @@ type Worker struct {
 	LiveRunCount *int `json:"live_run_count,omitempty"`
 	// QuarantineReason is set during a quarantine, also if a drain or the loss of the worker decides State.
 	QuarantineReason string `json:"quarantine_reason,omitempty"`
+	// PendingDelivery is true while the worker's realm has not answered the last drain or resume by the local realm. Refusal says why it has refused that.
+	PendingDelivery bool   `json:"pending_delivery,omitempty"`
+	Refusal         string `json:"refusal,omitempty"`
 }
 
 // WorkerList is one page of workers, in name order.

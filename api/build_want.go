@@ -40,7 +40,7 @@ type Want struct {
 	Realm     string    `json:"realm"`
 	Partition string    `json:"partition"`
 	State     WantState `json:"state"`
-	// Source is "user", "schedule", "backfill", "input", "taint" or "remote".
+	// Source is "user", "schedule", "backfill", "input", "taint", "stale", "resume", "optional", "confirmation" or "remote".
 	Source   string `json:"source"`
 	Priority int    `json:"priority,omitempty"`
 	// PendingDelivery is true until the partition's realm has answered the want, or its cancel.
@@ -49,11 +49,17 @@ type Want struct {
 	CancelRequested bool `json:"cancel_requested,omitempty"`
 	// RunID is the live run, or the run that ended the want.
 	RunID string `json:"run_id,omitempty"`
-	// Message says why the want failed or was canceled.
+	// Stale is true if the instance that satisfied the want may lack an earlier source event or input, or has another job version.
+	Stale bool `json:"stale,omitempty"`
+	// Unconfirmed is true if only another realm can evaluate a part of the lineage of that instance, and has not done so since the want.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
+	// Message says why the want failed or was canceled, or why it is Stale or Unconfirmed.
 	Message   string    `json:"message,omitempty"`
 	CreatedAt time.Time `json:"created_at"`
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
 	EndedAt   time.Time `json:"ended_at,omitzero"`
+	// Progress is set for an Operation.
+	Progress *OperationProgress `json:"progress,omitempty"`
 }
 
 // WantList is one page of wants, newest first within a realm: by their end in a list of a terminal state.
@@ -110,14 +116,18 @@ const (
 	// BackfillFailed has ended with a want that was not satisfied, or was not accepted by the partitions' realm.
 	BackfillFailed   BackfillState = "failed"
 	BackfillCanceled BackfillState = "canceled"
+	// BackfillUnknown is for another realm's partitions, if that realm's record of it may be among lost events.
+	BackfillUnknown BackfillState = "unknown"
 	// BackfillPreview is the answer to a dry run.
 	BackfillPreview BackfillState = "preview"
 )
 
 // IsTerminal reports whether the state can no longer change.
-func (s BackfillState) IsTerminal() bool { return s != BackfillPending && s != BackfillRunning }
+func (s BackfillState) IsTerminal() bool {
+	return s != BackfillPending && s != BackfillRunning && s != BackfillUnknown
+}
 
-// CreateBackfillRequest asks for every partition of a range within one realm.
+// CreateBackfillRequest asks for every partition of a range.
 type CreateBackfillRequest struct {
 	ID        string `json:"id,omitempty"`
 	Partition string `json:"partition"`
@@ -146,6 +156,8 @@ type Backfill struct {
 	EndedAt        time.Time `json:"ended_at,omitzero"`
 	// Message says why the partitions' realm did not accept the backfill.
 	Message string `json:"message,omitempty"`
+	// Progress is set for an Operation.
+	Progress *OperationProgress `json:"progress,omitempty"`
 }
 
 // BackfillList is one page of backfills, newest first within a realm.

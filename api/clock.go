@@ -16,6 +16,8 @@ type ClockStatus struct {
 	Time time.Time `json:"time"`
 	// Age is the time since the realm clock started or last stepped.
 	Age Duration `json:"age"`
+	// Step is the size of that step. It is 0 if no monotonic clock spans it, as after a restart of all nodes.
+	Step Duration `json:"step,omitempty"`
 	// SystemOffset is how far the median of the system clocks is ahead of Time. It is 0 unless a step is pending.
 	SystemOffset Duration `json:"system_offset"`
 	// CommitTimeOffset is how far commit times, which never decrease, are ahead of Time. It is 0 except after a step back.

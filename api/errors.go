@@ -21,6 +21,7 @@ const (
 	CodeEventIDConflict      Code = "event_id_conflict"
 	CodeEventIDExpired       Code = "event_id_expired"
 	CodeEventsDeleted        Code = "events_deleted"
+	CodeEventsLost           Code = "events_lost"
 	CodeStreamSealed         Code = "stream_sealed"
 	CodeFailedPrecondition   Code = "failed_precondition"
 	CodeOverloaded           Code = "overloaded"
@@ -43,6 +44,10 @@ type Error struct {
 	History HistoryID `json:"history,omitempty"`
 	// Lost is set for a CodeFailedPrecondition whose request refers to another history.
 	Lost *LostRange `json:"lost,omitempty"`
+	// RewoundToken is set if Lost concerns Progress.Processed. It replaces that token once the results of the range are discarded.
+	RewoundToken Token `json:"rewound_token,omitempty"`
+	// Gap is set for CodeEventsLost.
+	Gap *Gap `json:"gap,omitempty"`
 }
 
 func (e *Error) Error() string { return string(e.Code) + ": " + e.Message }

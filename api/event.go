@@ -18,19 +18,6 @@ const (
 	StreamExists Version = -3
 )
 
-// No stream has ProbeVersion. If an append of one stream expects it, a user without a read grant gets a handle as the CurrentVersion of the conflict.
-// As an expected version, the handle stands for the stream's version at that time. Only the same node knows it, and only until it has issued 4,096 more.
-const (
-	ProbeVersion       Version = 1<<52 + 1
-	MinVersionHandle   Version = 3 << 51
-	VersionHandleCount Version = 1 << 51
-)
-
-// IsHandle reports whether v is in the range of the handles; see ProbeVersion.
-func (v Version) IsHandle() bool {
-	return MinVersionHandle <= v && v < MinVersionHandle+VersionHandleCount
-}
-
 // Position numbers the events of one realm, from 1 and without gaps.
 type Position uint64
 

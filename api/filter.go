@@ -40,6 +40,28 @@ func (f *Filter) SelectsRealm(realm string) bool {
 	return matches
 }
 
+// ListCoveringPrefixes returns prefixes without wildcards, one of which starts every stream that f selects in a replay of realm.
+// The parameter realm is empty for the merged order.
+func (f *Filter) ListCoveringPrefixes(realm string) []string {
+	origins := f.Origins
+	if realm != "" {
+		origins = []string{realm}
+	}
+	if len(origins) == 0 {
+		return []string{f.LiteralPrefix()}
+	}
+	prefixes := make([]string, len(origins))
+	for index, origin := range origins {
+		prefixes[index] = (&Filter{StreamPrefix: origin + "/"}).LiteralPrefix()
+		if _, name := SplitStream(f.StreamPrefix); prefixes[index] == origin+"/" {
+			prefixes[index] += name
+		} else if literal := f.LiteralPrefix(); strings.HasPrefix(literal, prefixes[index]) {
+			prefixes[index] = literal
+		}
+	}
+	return prefixes
+}
+
 // ResolveFor returns a filter without realm patterns that matches the same events of realm, which f must select.
 // Its StreamPrefix is empty if that of f has all streams of realm.
 func (f *Filter) ResolveFor(realm string) Filter {
@@ -55,7 +77,7 @@ func (f *Filter) ResolveFor(realm string) Filter {
 
 // IsZero reports whether f matches every event.
 func (f *Filter) IsZero() bool {
-	return f.StreamPrefix == "" && len(f.Origins) == 0 && len(f.Types) == 0 && f.Since.IsZero() && f.Until.IsZero()
+	return f.StreamPrefix == "" && len(f.Origins) == 0 && len(f.Types) == 0 && f.Since.IsZero() && f.Until.IsZero() && f.Grants == nil
 }
 
 // EndsBeforeEveryEvent reports whether Until precedes 1970, and so every commit time.

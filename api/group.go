@@ -37,7 +37,7 @@ type GroupSettings struct {
 	Origins      []string  `json:"origins,omitempty"`
 	Types        []string  `json:"types,omitempty"`
 	Since        time.Time `json:"since,omitzero"`
-	// ReadPrefixes are the Status.ReadPrefixes of the first member. Every member must be able to read what the filter selects of them. A given value is ignored.
+	// ReadPrefixes is set only in a group from format version 2, for its members of that version. A given value is ignored.
 	ReadPrefixes []string `json:"read_prefixes,omitempty"`
 	// ShardBy defaults to ShardByOrigin if the group selects at least 16 origins, and else to ShardByStream.
 	ShardBy    ShardKey `json:"shard_by,omitzero"`

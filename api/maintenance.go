@@ -18,13 +18,23 @@ type Maintenance interface {
 	// Restore bootstraps the realm as a new incarnation of the backup in input. It first asks
 	// the linked realms for their mirrors, and adds the later events of the longest one.
 	Restore(ctx context.Context, request RestoreRequest, input io.Reader) (Incarnation, error)
+	// Promote makes a standby serve the realm that it mirrors. Its nodes then restart, so the answer may be lost.
+	// Repeat the request with a new client until the result is complete.
+	Promote(ctx context.Context, request PromoteRequest) (Promotion, error)
+	// Recover restores a realm without a majority from its running members and every other copy. They restart
+	// for that, so an answer may be lost. Repeat the request until the result is complete.
+	Recover(ctx context.Context, request RecoverRequest) (Recovery, error)
 	// FenceMirror ends the mirrored incarnation of another realm at its watermark
 	// and starts the incarnation that a restore from this mirror continues.
 	FenceMirror(ctx context.Context, request FenceRequest) (Incarnation, error)
 	// ResolveFork keeps a forked mirror as an archive and mirrors the conflicting history.
 	ResolveFork(ctx context.Context, request ResolveForkRequest) (ForkResolution, error)
+	// AcceptBareVersions ends the refusal of versions without a history, which each restore of the realm starts.
+	AcceptBareVersions(ctx context.Context, request AcceptBareVersionsRequest) (BareVersionAcceptance, error)
 	// RetireRealm stops expecting a link to a mirrored realm. Its mirror stays.
 	RetireRealm(ctx context.Context, request RetireRequest) (Retirement, error)
+	// RepairArchive uploads what the store lacks, from any source, and continues with that store. Only the leader accepts it.
+	RepairArchive(ctx context.Context, request RepairArchiveRequest) (ArchiveRepair, error)
 }
 
 // VerifyReport is the result of verifying one node.
@@ -56,6 +66,8 @@ type BackupRequest struct {
 	Stale bool `json:"stale"`
 	// After omits the events up to this position, which RestoreTarget.StagedPosition supplies. It needs Realm.
 	After Position `json:"after"`
+	// WithMirrors makes a realm that dials Realm, such as a standby, add its mirrors of the realms that it does not dial. It needs Realm.
+	WithMirrors bool `json:"with_mirrors,omitempty"`
 }
 
 // RestoreTarget describes a node that can run a restore.
@@ -66,6 +78,8 @@ type RestoreTarget struct {
 	StagedPosition Position `json:"staged_position"`
 	// ArchiveURL is that in the configuration of Node.
 	ArchiveURL string `json:"archive_url,omitempty"`
+	// IsRoot is true if the realm has no uplink.
+	IsRoot bool `json:"is_root,omitempty"`
 }
 
 // RestoreRequest has the options of a restore.
@@ -77,8 +91,12 @@ type RestoreRequest struct {
 	// IgnoreCopies has path.Match patterns of the realms whose mirrors are neither awaited nor used.
 	IgnoreCopies []string `json:"ignore_copies,omitempty"`
 	// FromArchive replaces the backup with the restore point of that history, or CurrentHistory, in the node's archive.
-	// Unless IgnoreCopies has "*", a restore point that continues the backup replaces it in any case.
 	FromArchive HistoryID `json:"from_archive,omitempty"`
+	// A backup is completed from the archive, unless IgnoreArchive is set or IgnoreCopies has "*". ArchiveHistory chooses among several histories there.
+	IgnoreArchive  bool      `json:"ignore_archive,omitempty"`
+	ArchiveHistory HistoryID `json:"archive_history,omitempty"`
+	// AcceptClock restores although the clocks of the linked realms contradict those of the nodes.
+	AcceptClock bool `json:"accept_clock,omitempty"`
 	// DryRun reads only the header of the backup, asks for the mirrors and changes nothing.
 	DryRun bool `json:"dry_run"`
 }
@@ -96,6 +114,18 @@ type Incarnation struct {
 	Copies []LogCopy `json:"copies,omitempty"`
 	// UsesArchive is true if the realm is restored from a restore point in its own archive.
 	UsesArchive bool `json:"uses_archive,omitempty"`
+	// Logs has the source of each restored log, the own one first.
+	Logs []RestoredLog `json:"logs,omitempty"`
+	// Omitted has the logs of which a source has events that the restore leaves out. Position 0 means an unknown one.
+	Omitted []RestoredLog `json:"omitted,omitempty"`
+}
+
+// RestoredLog is how far one source of a restore has the own log, a mirror or a fork archive.
+type RestoredLog struct {
+	Name     string   `json:"name"`
+	Position Position `json:"position"`
+	// Source is a description for operators.
+	Source string `json:"source"`
 }
 
 // LogCopy is the mirror that Realm has of a realm that is being restored.

@@ -22,6 +22,10 @@ type ReadStreamRequest struct {
 	// History is that of the page, event or append result from which From was derived.
 	// If it is 0, the Go client supplies the one that it has seen.
 	History HistoryID
+	// OmitsPriority ends the stream at the mirror, without the priority events that are ahead of it. A node sets it; it is not sent.
+	OmitsPriority bool
+	// ReadsEarlyResults continues a build stream beyond the mirror, even with OmitsPriority. A node sets it; it is not sent.
+	ReadsEarlyResults bool
 }
 
 // ResolveFrom returns From, or its default for the direction of the read.
@@ -44,6 +48,7 @@ type StreamPage struct {
 	LastVersion Version
 	Sealed      bool
 	// History is the latest history of the stream's realm, in which the versions of the page are valid.
+	// If From is beyond the end of a mirror, nothing is verified yet, so it is the History of the request, which may be 0.
 	History HistoryID
 	// Mirror says how current the page is. It is nil for the local realm.
 	Mirror *MirrorStatus
@@ -71,6 +76,11 @@ type ReadEventsRequest struct {
 	History HistoryID
 	// Token is that of a page, and takes the place of After and History. After must be 0 or the Cursor of that page.
 	Token Token
+	// TokenFormat is that of the result. A realm of format version 2 returns only full tokens.
+	TokenFormat TokenFormat
+	// Priority selects the priority streams of all origins, including the events that are ahead of their mirrors.
+	// They are in order per origin. Such a replay has no cursors, and resumes only by Token.
+	Priority bool
 	// ReuseBuffers lets an iterator overwrite the events of a page, and their strings
 	// and payloads, once the body of the loop has returned. A long replay is then faster.
 	ReuseBuffers bool
@@ -86,9 +96,15 @@ type Filter struct {
 	Types []string
 	// Since is inclusive and Until is exclusive. A zero time is unbounded.
 	Since, Until time.Time
-	// RequiredPrefixes select nothing. A replay omits the streams that its user cannot read, but is refused
-	// with CodePermissionDenied if any of those starts with one of these prefixes. Only gRPC sends them.
+	// Strict selects nothing. It ends the replay with CodePermissionDenied at a matching event that its user cannot read,
+	// instead of omitting that. Named consumers and groups set it.
+	Strict bool
+	// RequiredPrefixes select nothing, and are ignored with Strict. A replay omits the streams that its user cannot read,
+	// but is refused with CodePermissionDenied if any of those starts with one of these prefixes. Only gRPC sends them.
 	RequiredPrefixes []string
+	// Grants has the stream prefixes that the user can read, of which none starts with another, or nil for all.
+	// The node sets it; it is not sent.
+	Grants []string
 }
 
 // EventPage is one page of a replay. A page may be empty although End is false.
@@ -102,6 +118,9 @@ type EventPage struct {
 	Token Token
 	// End is true if no further event matched at the time of the read.
 	End bool
+	// UnverifiedOrigins has the realms whose mirror lacks the last event that Token names of them. The replay
+	// returns no event of such a realm until its mirror has reached that position, and fails then if the event is lost.
+	UnverifiedOrigins []string
 	// Mirror is set in the replay of one remote realm.
 	Mirror *MirrorStatus
 }
@@ -114,6 +133,8 @@ type ListStreamsRequest struct {
 	After string
 	Limit int
 	Stale bool
+	// ReadsEarlyResults is as in ReadStreamRequest. Prefix must then include a whole realm.
+	ReadsEarlyResults bool
 }
 
 // StreamInfo describes the end of a stream.

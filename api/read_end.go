@@ -31,7 +31,7 @@ func stopAtInitialHead(ctx context.Context, store Store, first ReadEventsRequest
 				return
 			}
 			if count := slices.IndexFunc(page.Events, func(event Event) bool { return event.Cursor > head }); count >= 0 {
-				yieldLastEvents(ctx, store, request, count, page.Mirror, yield)
+				yieldLastEvents(ctx, store, request, count, &page, yield)
 				return
 			}
 			page.End = page.End || page.Cursor >= head
@@ -60,10 +60,12 @@ func FindHeadCursor(ctx context.Context, store Store, filter Filter) (Cursor, er
 	return readHead(ctx, store, ReadEventsRequest{Filter: filter})
 }
 
-// yieldLastEvents yields the next count events of request. It reads them again, because only the store can give a shortened page its token.
-func yieldLastEvents(ctx context.Context, store Store, request ReadEventsRequest, count int, mirror *MirrorStatus, yield func(EventPage, error) bool) {
+// yieldLastEvents yields the first count events of whole, which is the page of request.
+// It reads them again, because only the store can give a shortened page its token.
+func yieldLastEvents(ctx context.Context, store Store, request ReadEventsRequest, count int, whole *EventPage, yield func(EventPage, error) bool) {
 	if count == 0 {
-		yield(EventPage{Cursor: request.After, History: request.History, Token: request.Token, End: true, Mirror: mirror}, nil)
+		yield(EventPage{Cursor: request.After, History: request.History, Token: request.Token, End: true,
+			UnverifiedOrigins: whole.UnverifiedOrigins, Mirror: whole.Mirror}, nil)
 	}
 	for count > 0 {
 		request.Limit = min(count, MaxPageEvents)

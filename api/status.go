@@ -25,12 +25,16 @@ type Status struct {
 	// Cursor is the end of the merged order on this node.
 	Cursor Cursor `json:"cursor"`
 	Ready  bool   `json:"ready"`
+	// AwaitsAdoption is true while the realm waits for Admin.Adopt.
+	AwaitsAdoption bool `json:"awaits_adoption,omitempty"`
 	// Detail says why the node is not ready or refuses appends.
 	Detail  string         `json:"detail,omitempty"`
 	Release string         `json:"release"`
 	Members []Member       `json:"members"`
 	Mirrors []MirrorStatus `json:"mirrors"`
 	Links   []LinkStatus   `json:"links"`
+	// NextAfter is the StatusRequest.After of the next page, or empty on the last.
+	NextAfter string `json:"next_after,omitempty"`
 	// FormatVersion is the format version that the realm has committed, and MaxFormatVersion the highest
 	// that this node supports. A node that supports only version 1 reports neither.
 	FormatVersion    int `json:"format_version"`
@@ -39,6 +43,10 @@ type Status struct {
 	DiscardedAppends uint64 `json:"discarded_appends,omitempty"`
 	// Placement is nil unless the realm keeps a mirror on only some of its nodes.
 	Placement *PlacementStatus `json:"placement,omitempty"`
+	// Failover is nil unless the realm is a standby or has one.
+	Failover *FailoverStatus `json:"failover,omitempty"`
+	// Ancestors is empty unless a promotion has started the realm's history.
+	Ancestors Ancestors `json:"ancestors,omitempty"`
 	// User is the name of the calling user. It is empty without authentication.
 	User string `json:"user,omitempty"`
 	// ReadPrefixes are those that the calling user may read. They are omitted if it may read every stream, or none.
@@ -60,6 +68,13 @@ type StorageStatus struct {
 	DaysUntilFull *float64 `json:"days_until_full"`
 	// ArchiveError is set on the leader while its uploads fail.
 	ArchiveError string `json:"archive_error,omitempty"`
+	// RestorePointAgeSeconds is the period of own events that a restore from the archive could lose now, and
+	// MirrorsArchiveAgeSeconds that of mirrored events. They and ArchiveIntervalSeconds are set on the leader.
+	RestorePointAgeSeconds   float64 `json:"restore_point_age_seconds,omitempty"`
+	MirrorsArchiveAgeSeconds float64 `json:"mirrors_archive_age_seconds,omitempty"`
+	ArchiveIntervalSeconds   float64 `json:"archive_interval_seconds,omitempty"`
+	// Gaps are the deleted ranges that the archive has lost.
+	Gaps []Gap `json:"gaps,omitempty"`
 	// Logs has the logs of which a part is archived or deleted.
 	Logs []StoredLog `json:"logs,omitempty"`
 }
@@ -110,6 +125,9 @@ type MirrorStatus struct {
 	Realm string `json:"realm"`
 	// Position is the last position that this node can read without waiting.
 	Position Position `json:"position"`
+	// PriorityPosition is set while priority streams are readable beyond Position, up to this one. Their events
+	// above Position are not in the merged order yet, and the rest of an append over several streams may be missing.
+	PriorityPosition Position `json:"priority_position,omitempty"`
 	// SourcePosition is the end of the origin's log at LastContact.
 	SourcePosition Position `json:"source_position"`
 	// LastContact is nil if the origin has not been heard from.
@@ -119,6 +137,8 @@ type MirrorStatus struct {
 	// UnindexedEvents is the count of readable events that this node has yet to index. It is 0 except
 	// during a catch-up. A read by stream or with a filter first indexes them.
 	UnindexedEvents uint64 `json:"unindexed_events,omitempty"`
+	// Primary is the node that receives the newest segment of a placed mirror.
+	Primary string `json:"primary,omitempty"`
 	// Filtered is true if the copy lacks events that the origin has not exported to the local realm.
 	Filtered bool `json:"filtered,omitempty"`
 	// Retired is true if no link to the origin is expected. Status.Links then has it only while it is connected.
@@ -127,6 +147,19 @@ type MirrorStatus struct {
 	Fork string `json:"fork,omitempty"`
 	// Health is set in a Status, but not in a page.
 	Health *RealmHealth `json:"health,omitempty"`
+}
+
+// CountBacklog returns the count of events that the origin has reported and this node cannot read yet.
+func (m MirrorStatus) CountBacklog() uint64 {
+	return uint64(max(m.SourcePosition, m.Position) - m.Position)
+}
+
+// EstimateDrainSeconds returns the time in which those events arrive at the recent rate, or nil if the mirror is not growing.
+func (m MirrorStatus) EstimateDrainSeconds() *float64 {
+	if m.EventsPerSecond < 1 {
+		return nil
+	}
+	return new(float64(m.CountBacklog()) / m.EventsPerSecond)
 }
 
 // LinkStatus describes the link between the local realm and another realm.
@@ -149,6 +182,4 @@ type LinkStatus struct {
 	FormatVersion int `json:"format_version,omitempty"`
 	// RejectsHistory is true while Realm answers but takes no local events, because it mirrors another history of the local realm.
 	RejectsHistory bool `json:"rejects_history,omitempty"`
-	// ExceedsExports is true while Realm is connected and gets the whole local log only because the link has format version 1.
-	ExceedsExports bool `json:"exceeds_exports,omitempty"`
 }

@@ -20,6 +20,8 @@ type Store interface {
 type Admin interface {
 	// Init bootstraps the realm. Every configured member must be reachable and empty.
 	Init(ctx context.Context) error
+	// Adopt resumes a realm that waits because a majority of its data directories are copies. They must be its latest.
+	Adopt(ctx context.Context) error
 	// AddMember adds member as a learner, which becomes a voter once it has caught up.
 	AddMember(ctx context.Context, member Member) error
 	RemoveMember(ctx context.Context, name string) error

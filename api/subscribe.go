@@ -59,7 +59,7 @@ func ReplayPages(ctx context.Context, store Store, request ReadEventsRequest) it
 	if streamer, ok := store.(PageStreamer); ok {
 		reader.stream = streamer.StreamEvents
 	}
-	if request.Wait || request.Backward {
+	if request.Wait || request.Backward || request.Priority {
 		return reader.readPages(ctx, request)
 	}
 	return stopAtInitialHead(ctx, store, request, reader.readPages(ctx, request))

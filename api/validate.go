@@ -121,6 +121,9 @@ func (part *StreamAppend) validate() error {
 	if part.ExpectedVersion < StreamExists {
 		return Errorf(CodeInvalidArgument, "expected_version %d of stream %q is negative", part.ExpectedVersion, part.Stream)
 	}
+	if part.SkipDuplicates && part.ExpectedVersion != AnyVersion {
+		return Errorf(CodeInvalidArgument, `on_duplicate "skip" needs the expected_version "any" for stream %q`, part.Stream)
+	}
 	for index := range part.Events {
 		event := &part.Events[index]
 		if err := ValidateText("event id", event.ID, MaxEventIDBytes); err != nil {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/protoconv"
 )
 
@@ -64,9 +65,12 @@ var appendCallPool = sync.Pool{New: func() any { return &appendCall{outcomes: ma
 func (c *Client) Append(ctx context.Context, appends ...api.StreamAppend) ([]api.AppendResult, error) {
 	var scratch [2]api.StreamAppend
 	results, err := c.appendWithRetries(ctx, c.histories.completeAppends(appends, scratch[:0]))
+	if slices.ContainsFunc(appends, func(part api.StreamAppend) bool { return part.ExpectedVersion >= api.MinUnreachableVersion }) {
+		return results, err // A probe does not replace the versions that the caller holds, so it must not give them its history.
+	}
 	if err != nil {
 		c.histories.recordError(err)
-		return nil, err
+		return nil, c.explainConflict(ctx, err, appends)
 	}
 	for index := range results {
 		c.histories.recordStream(results[index].Stream, results[index].History)
@@ -121,12 +125,28 @@ func (c *Client) appendWithRetries(ctx context.Context, appends []api.StreamAppe
 	}
 }
 
+// explainConflict replaces the conflict with which a node of format version 2 answers SkipDuplicates.
+func (c *Client) explainConflict(ctx context.Context, refusal error, appends []api.StreamAppend) error {
+	if api.CodeOf(refusal) != api.CodeEventIDConflict || !api.HasSkippingPart(appends) {
+		return refusal
+	}
+	if status, err := c.Status(ctx); err == nil && status.FormatVersion < int(format.V3) {
+		return api.Errorf(api.CodeFailedPrecondition, `on_duplicate "skip" needs format version %d; upgrade every node of realm %q`, format.V3, status.Realm)
+	}
+	return refusal
+}
+
 func nameResults(results []api.AppendResult, appends []api.StreamAppend) ([]api.AppendResult, error) {
 	if len(results) != len(appends) {
 		return nil, api.Errorf(api.CodeOutcomeUnknown, "the node returned %d results for %d streams", len(results), len(appends))
 	}
 	for index := range results {
-		results[index].Stream = appends[index].Stream
+		result := &results[index]
+		result.Stream = appends[index].Stream
+		// A node of format version 2 ignores SkipDuplicates. If it succeeds, the events are all new or all stored.
+		for offset := len(result.Events); appends[index].SkipDuplicates && offset < len(appends[index].Events); offset++ {
+			result.Events = append(result.Events, api.EventResult{Version: result.FirstVersion + api.Version(offset), Duplicate: result.Duplicate})
+		}
 	}
 	return results, nil
 }

@@ -27,6 +27,10 @@ type constantBackend struct {
 	results []api.AppendResult
 }
 
+func (b constantBackend) ReadStatus(ctx context.Context, _ api.StatusRequest) (api.Status, error) {
+	return b.BriefStatus(ctx)
+}
+
 func (b constantBackend) BriefStatus(context.Context) (api.Status, error) {
 	return api.Status{Realm: "site-01", State: api.StateLeader}, nil
 }

@@ -7,15 +7,17 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	pb "github.com/kolvana/realmlog/api/realmlogv1"
+	"github.com/kolvana/realmlog/internal/format"
 )
 
 // ApplyJobs implements api.Builds.
 func (c *Client) ApplyJobs(ctx context.Context, request api.ApplyJobsRequest) (api.JobList, error) {
-	if len(request.Code) > 0 || slices.ContainsFunc(request.Jobs, api.Job.HasV2Keys) {
-		status, err := c.Status(ctx)
-		// A node that reports no format version would store the jobs without the fields that it does not know.
-		if err == nil && status.FormatVersion == 0 {
-			err = api.Errorf(api.CodeFailedPrecondition, "a job's code, version, sources and optional_inputs need format version 2; upgrade every node of realm %q", status.Realm)
+	if len(request.CanaryRealms) > 0 || slices.ContainsFunc(request.Jobs, func(job api.Job) bool { return job.Time != nil || len(job.Secrets) > 0 }) {
+		status, err := c.ReadStatus(ctx, api.StatusRequest{Brief: true})
+		// A node of an earlier release would store the jobs without the fields that it does not know.
+		if err == nil && status.FormatVersion < int(format.V3) {
+			err = api.Errorf(api.CodeFailedPrecondition,
+				"canary_realms and a job's time and secrets need format version %d; upgrade every node of realm %q", format.V3, status.Realm)
 		}
 		if err != nil {
 			return api.JobList{}, err
@@ -155,4 +157,20 @@ func (c *Client) RebuildJob(ctx context.Context, request api.JobRequest) (api.Jo
 // RenewWorker implements api.Builds.
 func (c *Client) RenewWorker(ctx context.Context, request api.RenewWorkerRequest) (api.WorkerRenewal, error) {
 	return invokeConverted[api.WorkerRenewal](ctx, c, idempotentWrite, pb.Builds_RenewWorker_FullMethodName, request, &pb.RenewWorkerRequest{}, &pb.WorkerRenewal{})
+}
+
+// RollBackJob implements api.Builds.
+func (c *Client) RollBackJob(ctx context.Context, request api.RollBackJobRequest) (api.JobInfo, error) {
+	request.ID = cmp.Or(request.ID, api.NewID())
+	return invokeConverted[api.JobInfo](ctx, c, idempotentWrite, pb.Builds_RollBackJob_FullMethodName, request, &pb.RollBackJobRequest{}, &pb.JobInfo{})
+}
+
+// GetOperation implements api.Builds.
+func (c *Client) GetOperation(ctx context.Context, request api.GetOperationRequest) (api.Operation, error) {
+	return invokeConverted[api.Operation](ctx, c, readCall, pb.Builds_GetOperation_FullMethodName, request, &pb.GetOperationRequest{}, &pb.Operation{})
+}
+
+// ListOperations implements api.Builds.
+func (c *Client) ListOperations(ctx context.Context, request api.BuildListRequest) (api.OperationList, error) {
+	return invokeConverted[api.OperationList](ctx, c, readCall, pb.Builds_ListOperations_FullMethodName, request, &pb.BuildListRequest{}, &pb.OperationList{})
 }

@@ -29,6 +29,8 @@ const DefaultRetryTimeout = 10 * time.Second
 type Config struct {
 	// Endpoints are nodes of one realm, each as a gRPC or HTTP HOST:PORT or as a URL.
 	Endpoints []string
+	// Realm, if set, selects the endpoints that serve it at present. They may then include those of its standby.
+	Realm string
 	// DisableDiscovery restricts the client to the nodes in Endpoints.
 	DisableDiscovery bool
 	// TLS enables TLS. An https URL in Endpoints enables it with the system's roots.
@@ -44,12 +46,12 @@ type Config struct {
 
 // Client is a connection to a realm. It is safe for concurrent use.
 type Client struct {
-	router        *router
-	retryTimeout  time.Duration
-	overloadSlots *semaphore.Weighted
-	histories     seenHistories
-	hedger        hedger
-	unmirrored    unmirroredAppends
+	router             *router
+	retryTimeout       time.Duration
+	overloadSlots      *semaphore.Weighted
+	histories          seenHistories
+	hedger, planHedger hedger
+	unmirrored         unmirroredAppends
 }
 
 var (
@@ -83,14 +85,24 @@ func (c *Client) Connect(ctx context.Context) error {
 
 // Status returns the status of the node in use: the leader, unless it is unreachable or has too many clients.
 func (c *Client) Status(ctx context.Context) (api.Status, error) {
+	return c.ReadStatus(ctx, api.StatusRequest{})
+}
+
+// ReadStatus implements api.StatusReader.
+func (c *Client) ReadStatus(ctx context.Context, request api.StatusRequest) (api.Status, error) {
 	reply := &pb.Status{}
-	err := c.invoke(ctx, readCall, pb.Store_GetStatus_FullMethodName, &pb.StatusRequest{}, reply)
+	err := c.invoke(ctx, readCall, pb.Store_GetStatus_FullMethodName, protoconv.ToMessage(request, &pb.StatusRequest{}), reply)
 	return protoconv.FromMessage[api.Status](reply), err
 }
 
 // Init implements api.Admin.
 func (c *Client) Init(ctx context.Context) error {
 	return c.invoke(ctx, singleWrite, pb.Admin_Init_FullMethodName, &pb.InitRequest{}, &pb.AdminResponse{})
+}
+
+// Adopt implements api.Admin.
+func (c *Client) Adopt(ctx context.Context) error {
+	return c.invoke(ctx, singleWrite, pb.Admin_Adopt_FullMethodName, &pb.AdoptRequest{}, &pb.AdminResponse{})
 }
 
 // AddMember implements api.Admin.

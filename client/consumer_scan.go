@@ -1,7 +1,7 @@
 package client
 
 import (
-	"cmp"
+	"sync"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
@@ -33,38 +33,54 @@ func (c *Consumer) recordScan(page *api.EventPage) {
 	c.changed.Broadcast()
 }
 
-func (c *Consumer) findUnsavedScan() api.Token { return c.findScanAfter(c.saved.Cursor) }
-
-// findScanAfter returns the token of the last page if it is worth a save and covers no event after the cursor processed. Otherwise it returns "".
-func (c *Consumer) findScanAfter(processed api.Cursor) api.Token {
+// findUnsavedScan returns the token of the last page if it is worth a save and covers no event whose acknowledgement is unsaved. Otherwise it returns "".
+func (c *Consumer) findUnsavedScan() api.Token {
 	scanned := c.scanned.Load()
-	if scanned.delivered != 0 && scanned.delivered != processed || !c.request.Filter.Until.IsZero() {
+	if scanned.delivered != c.savedEvent.Cursor || !c.request.Filter.Until.IsZero() {
 		return ""
 	}
 	saved, _ := history.DecodeToken(c.saved.Token) // The start of the replay has checked it.
-	if isBare := c.hasStoredCursor && c.saved.Token == ""; !isBare && scanned.cursor < saved.Cursor+minUnsavedSkips {
+	if isBare := c.saved.Cursor > 0 && c.saved.Token == ""; !isBare && scanned.cursor < saved.Cursor+minUnsavedSkips {
 		return ""
 	}
 	return scanned.token
 }
 
-// buildSave returns the next save, which has the last acknowledged event or else a later token.
-func (c *Consumer) buildSave() savedCursor {
-	save := c.saved
-	save.ScanStart, save.ReadPrefixes = "", c.granted.Load().ReadPrefixes
-	switch token := c.findUnsavedScan(); {
-	case c.hasUnsavedCursor():
-		save.processedEvent = *c.acknowledged.Load()
-		save.Token = c.tracker.encodeThrough(&save.processedEvent)
-		if c.saving.Err() != nil {
-			// A successor that is already running tolerates only one late save, so Close includes the scan in it.
-			save.Token = cmp.Or(c.findScanAfter(save.Cursor), save.Token)
+// buildSave returns the next save, which has the last acknowledged event, or else only a later token. Every such save has a token.
+func (c *Consumer) buildSave() (*pendingSave, error) {
+	save := &pendingSave{eventID: api.NewID(), value: c.saved, acknowledged: *c.acknowledged.Load()}
+	value := &save.value
+	if save.acknowledged == c.savedEvent {
+		if token := c.findUnsavedScan(); token != "" {
+			if !value.hasProgress() {
+				value.ScanStart = c.scanStart
+			}
+			value.Token = token
 		}
-	case token != "":
-		save.Token = token
+		return save, nil
 	}
-	if !c.hasStoredCursor && c.acknowledged.Load().Cursor == 0 {
-		save.Cursor, save.ScanStart = 0, c.scanStart // The cursor was request.After.
+	value.processedEvent, value.ScanStart = save.acknowledged, ""
+	if value.Token = c.tracker.encodeThrough(&save.acknowledged); value.Token == "" {
+		return nil, api.Errorf(api.CodeInvalidArgument, "the consumer in %q has not delivered the acknowledged event with cursor %d, or has saved a later one", c.stream, value.Cursor)
 	}
-	return save
+	return save, nil
+}
+
+// tokenTracker is a history.Tracker for concurrent use.
+type tokenTracker struct {
+	mutex sync.Mutex
+	history.Tracker
+}
+
+func (t *tokenTracker) addPage(page *api.EventPage) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.AddPage(page)
+}
+
+// encodeThrough returns the token that resumes after processed, or "" if it is unknown.
+func (t *tokenTracker) encodeThrough(processed *processedEvent) api.Token {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.EncodeThrough(processed.Cursor, processed.history, processed.position)
 }

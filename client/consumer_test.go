@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -69,11 +68,11 @@ func (c *testConsumer) acknowledgeNext() {
 }
 
 // killDuringSave ends consumer while its next save is in flight, and returns a function that commits that save.
-func (f consumerFixture) killDuringSave(consumer *testConsumer) (commitLateSave func()) {
+func (f consumerFixture) killDuringSave(consumer *testConsumer) (commitLateSave func() error) {
 	f.store.Intercept(func(_ []api.StreamAppend, commit func() ([]api.AppendResult, error)) ([]api.AppendResult, error) {
-		commitLateSave = func() {
+		commitLateSave = func() error {
 			_, err := commit()
-			require.NoError(f.t, err)
+			return err
 		}
 		return nil, api.Errorf(api.CodeOutcomeUnknown, "injected timeout")
 	})
@@ -81,65 +80,6 @@ func (f consumerFixture) killDuringSave(consumer *testConsumer) (commitLateSave 
 	consumer.acknowledgeNext()
 	require.Error(f.t, consumer.Close())
 	return commitLateSave
-}
-
-func TestRestartedConsumerContinuesAfterALateSaveOfItsPredecessor(t *testing.T) {
-	ids := []string{"a", "b", "c", "d"}
-	for savedCount := range 2 {
-		runConsumerTest(t, func(t *testing.T, f consumerFixture) {
-			f.appendReadings(ids...)
-			predecessor := f.openConsumer(selectReadings())
-			for range savedCount {
-				predecessor.acknowledgeNext()
-			}
-			commitLateSave := f.killDuringSave(predecessor)
-			successor := f.openConsumer(selectReadings())
-			commitLateSave()
-			require.Equal(t, ids[savedCount:], successor.eventIDs)
-			successor.acknowledgeNext()
-			successor.acknowledgeNext()
-			require.NoError(t, successor.Close())
-			require.Equal(t, ids[savedCount+2:], f.openConsumer(selectReadings()).eventIDs)
-		})
-	}
-}
-
-func TestExactlyOneOfTwoLiveConsumersStops(t *testing.T) {
-	// A key is the order in which consumers A and B save.
-	for saveOrder, expectedStopped := range map[string]rune{"AAB": 'B', "AABBA": 'B', "ABA": 'A', "ABAB": 'A', "ABBAAB": 'A'} {
-		runConsumerTest(t, func(t *testing.T, f consumerFixture) {
-			f.appendReadings("a", "b", "c")
-			consumers := map[rune]*testConsumer{'A': f.openConsumer(selectReadings()), 'B': f.openConsumer(selectReadings())}
-			for _, name := range saveOrder {
-				consumers[name].acknowledgeNext()
-			}
-			for name, consumer := range consumers {
-				if name == expectedStopped {
-					require.ErrorContains(t, consumer.Close(), "another process", saveOrder)
-				} else {
-					require.NoError(t, consumer.Close(), saveOrder)
-				}
-			}
-		})
-	}
-}
-
-func TestConsumerDoesNotOverwriteASaveWhoseEventsItWouldSkip(t *testing.T) {
-	for name, changeRequest := range map[string]func(*api.ReadEventsRequest){
-		"stream prefix": func(request *api.ReadEventsRequest) { request.Filter.StreamPrefix = "hq/sensor" },
-		"after":         func(request *api.ReadEventsRequest) { request.After = 3 },
-	} {
-		runConsumerTest(t, func(t *testing.T, f consumerFixture) {
-			f.appendReadings("a", "b", "c")
-			request := selectReadings()
-			changeRequest(&request)
-			narrower := f.openConsumer(request)
-			f.openConsumer(selectReadings()).acknowledgeNext()
-			narrower.acknowledgeNext()
-			require.ErrorContains(t, narrower.Close(), "another process", name)
-			require.Equal(t, []string{"b", "c"}, f.openConsumer(selectReadings()).eventIDs, name)
-		})
-	}
 }
 
 func TestConsumerKeepsTheSinceOfAFirstRunThatSavedNoCursor(t *testing.T) {
@@ -154,15 +94,7 @@ func TestConsumerKeepsTheSinceOfAFirstRunThatSavedNoCursor(t *testing.T) {
 		f.appendReadings("b", "c")
 		require.Equal(t, []string{"b", "c"}, openFromNow("Reading").eventIDs)
 		require.Equal(t, []string{"b", "c"}, f.openConsumer(selectReadings()).eventIDs)
-		saves, err := f.store.ReadStream(t.Context(), api.ReadStreamRequest{Stream: "hq/consumer/warehouse"})
-		require.NoError(t, err)
-		require.Len(t, saves.Events, 2, "only the first run with each selection writes")
-
-		commitLateSave := f.killDuringSave(openFromNow("Reading"))
-		successor := openFromNow("Reading")
-		commitLateSave()
-		successor.acknowledgeNext()
-		require.NoError(t, successor.Close())
+		openFromNow("Reading").acknowledgeNext()
 		require.Equal(t, []string{"c"}, openFromNow("Reading").eventIDs)
 	})
 }
@@ -246,118 +178,6 @@ func TestConfirmationOfARestoreSucceedsAfterALateSaveOfAnEarlierAttempt(t *testi
 		require.NoError(t, confirmed.Close())
 		require.Equal(t, []string{"b"}, f.openConsumer(selectReadings()).eventIDs)
 	})
-}
-
-func TestConsumerContinuesAfterALateSaveWithALowerCursor(t *testing.T) {
-	runConsumerTest(t, func(t *testing.T, f consumerFixture) {
-		f.appendReadings("a", "b", "c")
-		first, second := f.openConsumer(selectReadings()), f.openConsumer(selectReadings())
-		first.events = first.events[1:]
-		first.acknowledgeNext()
-		// The second process passes the save of the first, and is killed while it repeats its own.
-		var commitLateSave func() ([]api.AppendResult, error)
-		f.store.Intercept(func(appends []api.StreamAppend, commit func() ([]api.AppendResult, error)) ([]api.AppendResult, error) {
-			if appends[0].ExpectedVersion == api.NoStream {
-				return commit()
-			}
-			commitLateSave = commit
-			return nil, api.Errorf(api.CodeOutcomeUnknown, "injected timeout")
-		})
-		second.acknowledgeNext()
-		require.Error(t, second.Close())
-		f.store.Intercept(nil)
-
-		third := f.openConsumer(selectReadings())
-		_, err := commitLateSave()
-		require.NoError(t, err)
-		third.acknowledgeNext()
-		require.NoError(t, third.Close())
-		require.Empty(t, f.openConsumer(selectReadings()).eventIDs)
-	})
-}
-
-// clockedStore adds a realm clock to the status.
-type clockedStore struct{ api.Store }
-
-func (s clockedStore) Status(ctx context.Context) (api.Status, error) {
-	status, err := s.Store.Status(ctx)
-	status.Clock.Time = time.Now().Add(time.Hour)
-	return status, err
-}
-
-// nodeStore is a clockedStore that a node with the given name serves.
-type nodeStore struct {
-	api.Store
-	node string
-}
-
-func (s nodeStore) Status(ctx context.Context) (api.Status, error) {
-	status, err := clockedStore{s.Store}.Status(ctx)
-	status.Node = s.node
-	return status, err
-}
-
-// runOverlappingConsumers lets the consumer of firstNode save 1 ms after that of secondNode has started, and returns the error of the second.
-func (f consumerFixture) runOverlappingConsumers(t *testing.T, firstNode, secondNode string) error {
-	first, err := client.OpenConsumer(t.Context(), nodeStore{f.store, firstNode}, "warehouse", selectReadings())
-	require.NoError(t, err)
-	second, err := client.OpenConsumer(t.Context(), nodeStore{f.store, secondNode}, "warehouse", selectReadings())
-	require.NoError(t, err)
-	time.Sleep(time.Millisecond)
-	first.Acknowledge(api.Event{Cursor: 1})
-	require.NoError(t, first.Close())
-	second.Acknowledge(api.Event{Cursor: 1})
-	return second.Close()
-}
-
-func TestOneOfTwoConsumersOfOneNodeStopsAfterAnyOverlap(t *testing.T) {
-	runConsumerTest(t, func(t *testing.T, f consumerFixture) {
-		require.ErrorContains(t, f.runOverlappingConsumers(t, "a", "a"), "one process at a time")
-	})
-}
-
-func TestLateSaveOfAPredecessorOfTheSameNodeStopsNoConsumer(t *testing.T) {
-	runConsumerTest(t, func(t *testing.T, f consumerFixture) {
-		openConsumer := func() *testConsumer {
-			opened, err := client.OpenConsumer(t.Context(), nodeStore{f.store, "a"}, "warehouse", selectReadings())
-			require.NoError(t, err)
-			return &testConsumer{Consumer: opened, events: []api.Event{{Cursor: 1}}}
-		}
-		commitLateSave := f.killDuringSave(openConsumer())
-		second := openConsumer()
-		time.Sleep(time.Millisecond)
-		commitLateSave()
-		second.acknowledgeNext()
-		require.NoError(t, second.Close())
-	})
-}
-
-func TestConsumerStopsAfterOneSaveThatWasMadeSinceItsStart(t *testing.T) {
-	for _, isOverlapping := range []bool{false, true} {
-		runConsumerTest(t, func(t *testing.T, f consumerFixture) {
-			openConsumer := func() *testConsumer {
-				opened, err := client.OpenConsumer(t.Context(), clockedStore{f.store}, "warehouse", selectReadings())
-				require.NoError(t, err)
-				return &testConsumer{Consumer: opened, events: []api.Event{{Cursor: 1}}}
-			}
-			first := openConsumer()
-			var second *testConsumer
-			if isOverlapping {
-				second = openConsumer()
-				time.Sleep(time.Minute)
-				first.acknowledgeNext()
-				require.NoError(t, first.Close())
-			} else {
-				time.Sleep(time.Minute)
-				commitLateSave := f.killDuringSave(first)
-				second = openConsumer()
-				time.Sleep(time.Minute)
-				commitLateSave()
-			}
-			second.acknowledgeNext()
-			require.Equal(t, isOverlapping, second.Close() != nil)
-		})
-	}
 }
 
 // lateExportStore gives the event "late" an earlier time than its predecessors, as a filtered copy does after a new export.
@@ -501,24 +321,6 @@ func TestScanOfAConsumerWithoutACursorAppliesOnlyToTheSameStart(t *testing.T) {
 		restarted, err := client.OpenConsumer(t.Context(), trimmedStore{f.store, 100}, "warehouse", request)
 		require.NoError(t, err)
 		require.NoError(t, restarted.Close())
-	})
-}
-
-func TestIdlePredecessorHandsOverToAnOverlappingSuccessor(t *testing.T) {
-	runConsumerTest(t, func(t *testing.T, f consumerFixture) {
-		f.appendReadings(strings.Split("abcdefghijklmnopqrstuvwxyz", "")...)
-		clocked, request := clockedStore{f.store}, api.ReadEventsRequest{Filter: api.Filter{Types: []string{"Alarm"}}}
-		predecessor, err := client.OpenConsumer(t.Context(), clocked, "warehouse", request)
-		require.NoError(t, err)
-		successor, err := client.OpenConsumer(t.Context(), clocked, "warehouse", request)
-		require.NoError(t, err)
-		time.Sleep(10 * time.Second)
-		for _, err := range predecessor.ReadPages(t.Context()) {
-			require.NoError(t, err)
-		}
-		require.NoError(t, predecessor.Close())
-		successor.Acknowledge(api.Event{Cursor: 1})
-		require.NoError(t, successor.Close())
 	})
 }
 

@@ -24,11 +24,12 @@ type dialer struct {
 	tlsConfig *tls.Config
 	// authorization is the value of the Authorization header, if any.
 	authorization string
+	realm         *expectedRealm
 }
 
 // parseEndpoints returns the endpoints of config as HOST:PORT, and how to dial them.
 func parseEndpoints(config Config) ([]string, dialer, error) {
-	d := dialer{tlsConfig: config.TLS}
+	d := dialer{tlsConfig: config.TLS, realm: new(expectedRealm)}
 	var addresses []string
 	for _, endpoint := range config.Endpoints {
 		parsed, err := parseEndpoint(endpoint)
@@ -73,9 +74,11 @@ func (d dialer) buildSecurityOptions(newCredentials func(*tls.Config) credential
 	if d.tlsConfig == nil {
 		return []grpc.DialOption{grpc.WithTransportCredentials(insecure.NewCredentials())}
 	}
-	options := []grpc.DialOption{grpc.WithTransportCredentials(newCredentials(d.tlsConfig))}
+	options := []grpc.DialOption{grpc.WithTransportCredentials(newCredentials(reloadRoots(d.tlsConfig)))}
 	if d.authorization != "" {
 		options = append(options, grpc.WithPerRPCCredentials(d))
+	} else if canRenewCertificate(d.tlsConfig) {
+		options = append(options, grpc.WithUnaryInterceptor(interceptUnaryRefusal), grpc.WithStreamInterceptor(interceptStreamRefusal))
 	}
 	return options
 }
@@ -101,7 +104,7 @@ func (d dialer) fetchHTTPStatus(ctx context.Context, address string) (api.Status
 	if d.authorization != "" {
 		request.Header.Set("Authorization", d.authorization)
 	}
-	response, err := (&http.Transport{TLSClientConfig: d.tlsConfig, DisableKeepAlives: true}).RoundTrip(request)
+	response, err := (&http.Transport{TLSClientConfig: reloadRoots(d.tlsConfig), DisableKeepAlives: true}).RoundTrip(request)
 	if err != nil {
 		return api.Status{}, err
 	}

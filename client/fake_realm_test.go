@@ -47,6 +47,8 @@ func (r *fakeRealm) advanceTerm() string {
 type fakeNode struct {
 	httpConnectionCount, statusCallCount atomic.Int64
 	hasMirror, isUnready                 atomic.Bool
+	// stalledStatusCount is the count of further status calls that end only with their context.
+	stalledStatusCount atomic.Int64
 
 	service.Backend
 	realm  *fakeRealm
@@ -81,11 +83,17 @@ func startFakeRealm(t *testing.T, name string, script appendScript) *fakeRealm {
 	return realm
 }
 
-func (n *fakeNode) Status(ctx context.Context) (api.Status, error) { return n.BriefStatus(ctx) }
+func (n *fakeNode) ReadStatus(ctx context.Context, _ api.StatusRequest) (api.Status, error) {
+	return n.BriefStatus(ctx)
+}
 
 func (n *fakeNode) BriefStatus(ctx context.Context) (api.Status, error) {
 	if _, isCall := grpc.Method(ctx); isCall {
 		n.statusCallCount.Add(1)
+		if n.stalledStatusCount.Add(-1) >= 0 {
+			<-ctx.Done()
+			return api.Status{}, ctx.Err()
+		}
 	}
 	term, members := n.realm.term.Load(), n.realm.members
 	status := api.Status{Realm: n.realm.name, Node: members[n.index].Name, State: api.StateFollower, Leader: members[term%3].Name, Term: term, Ready: !n.isUnready.Load(), Members: members}

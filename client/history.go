@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"hash/maphash"
 	"slices"
@@ -10,14 +11,21 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/log/history"
+	"github.com/kolvana/realmlog/internal/replay"
 )
 
-// seenHistories supplies the history for a version that the caller passes without one: the
-// history in which this client last saw that stream, or else the first that it saw of the realm.
+// seenHistories supplies the history for a version that the caller passes without one: the history in which this client
+// last saw that stream. A version of any other stream stays bare, because the application may have it from before a restore.
 //
 // So after a restore, a version that the application still holds is checked against the old
-// history until the application has read that stream again. Only then are streams tracked one by one.
+// history until the application has read that stream again. Only then has each stream a history of its own.
 type seenHistories struct {
+	// answered has the streams of the answers in the first history of their realm.
+	answered streamSet
+	// replayed has the streams of the replayed events in the history of realmHistories.replayed, unless that is the founding one.
+	replayed streamSet
+	// trustsBareVersions is set by Client.TrustBareVersions.
+	trustsBareVersions atomic.Bool
 	// realms maps each name to its *realmHistories.
 	realms sync.Map
 	// firstRealm spares most lookups in realms.
@@ -28,6 +36,8 @@ type realmHistories struct {
 	name string
 	// first is the earliest answer about the realm's latest history.
 	first atomic.Uint64
+	// founding is the history that precedes every restore, or 0 until a plan has named it.
+	founding atomic.Uint64
 	// replayed describes the events that were replayed before hasChanged.
 	replayed atomic.Pointer[replayedStreams]
 	// hasChanged is true once an answer or an event has shown another history, or a lost event.
@@ -81,12 +91,26 @@ func (s *seenHistories) findHistory(stream string, version api.Version) api.Hist
 			return seen.answered
 		}
 	}
-	_, name := api.SplitStream(stream)
-	if replayed := realm.replayed.Load(); replayed != nil && strings.HasPrefix(name, replayed.namePrefix) {
-		return replayed.history
+	if replayed := realm.replayed.Load(); replayed != nil {
+		_, name := api.SplitStream(stream)
+		coversPrefix := realm.isFounding(replayed.history) || s.trustsBareVersions.Load()
+		if coversPrefix && strings.HasPrefix(name, replayed.namePrefix) || s.replayed.contains(stream) {
+			return replayed.history
+		}
 	}
-	return api.HistoryID(realm.first.Load())
+	first := api.HistoryID(realm.first.Load())
+	switch {
+	case s.trustsBareVersions.Load():
+		return cmp.Or(first, api.CurrentHistory)
+	case s.answered.contains(stream):
+		return first
+	}
+	return 0
 }
+
+// TrustBareVersions gives a version of a stream that the client has not seen the first history that it has seen of that realm.
+// It suits a program that has read all its versions from the store since its start, such as within the data of events.
+func (c *Client) TrustBareVersions() { c.histories.trustsBareVersions.Store(true) }
 
 // isInitial reports whether everything that the client has seen of the realm is of history id.
 func (r *realmHistories) isInitial(id api.HistoryID) bool {
@@ -103,7 +127,9 @@ func (s *seenHistories) recordStream(stream string, id api.HistoryID) {
 	if realm.first.Load() == 0 {
 		realm.first.CompareAndSwap(0, uint64(id))
 	}
-	if !realm.isInitial(id) {
+	if realm.isInitial(id) {
+		s.answered.add(stream)
+	} else {
 		realm.trackAnswer(stream, id)
 	}
 }
@@ -120,8 +146,27 @@ func (s *seenHistories) recordEvents(events []api.Event, filter *api.Filter) {
 	_, namePrefix := api.SplitStream(filter.StreamPrefix)
 	for run := range history.SplitRuns(events) {
 		realm, id := s.findRealm(run[0].Stream), run[0].History
-		if history.IsSpecific(id) && !realm.extendReplayed(id, namePrefix) {
+		switch {
+		case !history.IsSpecific(id):
+		case !realm.extendReplayed(id, namePrefix):
 			realm.trackEvents(run)
+		case !realm.isFounding(id):
+			for index := range run {
+				s.replayed.add(run[index].Stream)
+			}
+		}
+	}
+}
+
+// isFounding reports whether id is known to precede every restore. A node refuses each version in that history that it would
+// refuse without one. So a stream that the client has not seen may get it, and a long replay need not record its streams.
+func (r *realmHistories) isFounding(id api.HistoryID) bool { return r.founding.Load() == uint64(id) }
+
+// recordPlan notes the founding history of each log. A later one would be of another init, and is ignored.
+func (s *seenHistories) recordPlan(plan *replay.Plan) {
+	for _, log := range plan.Logs {
+		if len(log.Lineage) > 0 {
+			s.findRealm(log.Realm).founding.CompareAndSwap(0, uint64(log.Lineage[0].ID))
 		}
 	}
 }
@@ -160,6 +205,8 @@ func (s *seenHistories) recordList(streams []api.StreamInfo) {
 		realm := s.findRealm(info.Stream)
 		if first, replayed := api.HistoryID(realm.first.Load()), realm.replayed.Load(); replayed != nil && replayed.history != first {
 			realm.trackAnswer(info.Stream, first)
+		} else if first != 0 {
+			s.answered.add(info.Stream)
 		}
 	}
 }

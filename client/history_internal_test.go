@@ -1,12 +1,15 @@
 package client
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/log/history"
+	"github.com/kolvana/realmlog/internal/replay"
 )
 
 const (
@@ -57,4 +60,39 @@ func TestEarlierEventDoesNotGiveItsHistoryToALaterVersion(t *testing.T) {
 	var seen seenHistories
 	replayEvent(&seen, "hq/settings/", "hq/settings/a", 0, originalHistory)
 	require.Zero(t, findExpectedHistory(&seen, "hq/stock", 2), "the replay has not shown this stream")
+}
+
+func TestVersionOfAStreamThatTheClientHasNotSeenStaysBare(t *testing.T) {
+	var store Client
+	seen := &store.histories
+	seen.recordStream("hq/other", restoredHistory)
+	require.Equal(t, restoredHistory, findExpectedHistory(seen, "hq/other", 2))
+	require.Zero(t, findExpectedHistory(seen, "hq/stock", 2))
+	store.TrustBareVersions()
+	require.Equal(t, restoredHistory, findExpectedHistory(seen, "hq/stock", 2))
+	require.Equal(t, api.CurrentHistory, findExpectedHistory(seen, "site/stock", 2))
+}
+
+func TestStreamSetKeepsOnlyItsRecentStreams(t *testing.T) {
+	const capacity = streamSetShardCount * maxGenerationStreams
+	var set streamSet
+	for index := range 3 * capacity {
+		set.add(strconv.Itoa(index))
+	}
+	require.False(t, set.contains("0"))
+	require.True(t, set.contains(strconv.Itoa(3*capacity-capacity/2)))
+}
+
+// The application may have the version of hq/stock from a process that ran before the restore.
+func TestReplayOfARestoredHistoryGivesItOnlyToTheReplayedStreams(t *testing.T) {
+	lineage := history.Lineage{{ID: originalHistory, First: 1}, {ID: restoredHistory, First: 10}}
+	for _, plan := range []replay.Plan{{}, {Logs: []replay.Log{{Realm: "hq", Lineage: lineage}}}} {
+		for _, id := range []api.HistoryID{originalHistory, restoredHistory} {
+			var seen seenHistories
+			seen.recordPlan(&plan)
+			replayEvent(&seen, "", "hq/other", 5, id)
+			require.Equal(t, id, findExpectedHistory(&seen, "hq/other", 5))
+			require.Contains(t, []api.HistoryID{0, originalHistory}, findExpectedHistory(&seen, "hq/stock", 2))
+		}
+	}
 }

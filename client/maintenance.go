@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"google.golang.org/grpc/credentials"
 
@@ -92,10 +93,16 @@ func (c *Client) Backup(ctx context.Context, request api.BackupRequest, output i
 	if hasOutput || api.CodeOf(err) != api.CodeUnavailable {
 		return err
 	}
-	if fallback := c.router.fallbacks.Load().openSession(ctx, session.node); fallback != nil {
-		return c.runLongCallOn(ctx, fallback, readCall, download)
+	// The probes of a busy node or client can time out, so the search is repeated until a node answers.
+	for deadline := time.Now().Add(c.retryTimeout); ; {
+		fallback, hasTimedOut := c.router.fallbacks.Load().openSession(ctx, session.node)
+		if fallback != nil {
+			return c.runLongCallOn(ctx, fallback, readCall, download)
+		}
+		if !hasTimedOut || ctx.Err() != nil || time.Now().After(deadline) {
+			return err
+		}
 	}
-	return err
 }
 
 // CheckRestoreTarget implements api.Maintenance.
@@ -134,10 +141,38 @@ func sendBackup(stream pb.Maintenance_RestoreClient, request api.RestoreRequest,
 		if err != nil && !errors.Is(err, io.EOF) {
 			return wrapLocalError("read", err)
 		}
-		if stream.Send(&pb.RestoreChunk{IncarnationId: request.IncarnationID, IgnoreCopies: request.IgnoreCopies, FromArchive: uint64(request.FromArchive), Data: buffer[:byteCount]}) != nil || err != nil {
+		chunk := &pb.RestoreChunk{
+			IncarnationId: request.IncarnationID, IgnoreCopies: request.IgnoreCopies, FromArchive: uint64(request.FromArchive), Data: buffer[:byteCount],
+			IgnoreArchive: request.IgnoreArchive, ArchiveHistory: uint64(request.ArchiveHistory), AcceptClock: request.AcceptClock,
+		}
+		if stream.Send(chunk) != nil || err != nil {
 			return nil
 		}
 	}
+}
+
+// Promote implements api.Maintenance.
+func (c *Client) Promote(ctx context.Context, request api.PromoteRequest) (promotion api.Promotion, err error) {
+	err = c.runLongCall(ctx, singleWrite, func(ctx context.Context, maintenance pb.MaintenanceClient) error {
+		reply, err := maintenance.Promote(ctx, protoconv.ToMessage(request, &pb.PromoteRequest{}))
+		if err == nil {
+			promotion = protoconv.FromMessage[api.Promotion](reply)
+		}
+		return err
+	})
+	return promotion, err
+}
+
+// Recover implements api.Maintenance.
+func (c *Client) Recover(ctx context.Context, request api.RecoverRequest) (recovery api.Recovery, err error) {
+	err = c.runLongCall(ctx, singleWrite, func(ctx context.Context, maintenance pb.MaintenanceClient) error {
+		reply, err := maintenance.Recover(ctx, protoconv.ToMessage(request, &pb.RecoverRequest{}))
+		if err == nil {
+			recovery = protoconv.FromMessage[api.Recovery](reply)
+		}
+		return err
+	})
+	return recovery, err
 }
 
 // FenceMirror implements api.Maintenance.
@@ -150,7 +185,25 @@ func (c *Client) ResolveFork(ctx context.Context, request api.ResolveForkRequest
 	return invokeConverted[api.ForkResolution](ctx, c, mirrorWrite, pb.Maintenance_ResolveFork_FullMethodName, request, &pb.ResolveForkRequest{}, &pb.ForkResolution{})
 }
 
+// AcceptBareVersions implements api.Maintenance.
+func (c *Client) AcceptBareVersions(ctx context.Context, request api.AcceptBareVersionsRequest) (api.BareVersionAcceptance, error) {
+	return invokeConverted[api.BareVersionAcceptance](ctx, c, idempotentWrite, pb.Maintenance_AcceptBareVersions_FullMethodName,
+		request, &pb.AcceptBareVersionsRequest{}, &pb.BareVersionAcceptance{})
+}
+
 // RetireRealm implements api.Maintenance.
 func (c *Client) RetireRealm(ctx context.Context, request api.RetireRequest) (api.Retirement, error) {
 	return invokeConverted[api.Retirement](ctx, c, singleWrite, pb.Maintenance_RetireRealm_FullMethodName, request, &pb.RetireRequest{}, &pb.Retirement{})
+}
+
+// RepairArchive implements api.Maintenance.
+func (c *Client) RepairArchive(ctx context.Context, request api.RepairArchiveRequest) (repair api.ArchiveRepair, err error) {
+	err = c.runLongCall(ctx, singleWrite, func(ctx context.Context, maintenance pb.MaintenanceClient) error {
+		reply, err := maintenance.RepairArchive(ctx, protoconv.ToMessage(request, &pb.RepairArchiveRequest{}))
+		if err == nil {
+			repair = protoconv.FromMessage[api.ArchiveRepair](reply)
+		}
+		return err
+	})
+	return repair, err
 }

@@ -49,3 +49,17 @@ func TestLeaderThatIsStillCopyingBlocksNoReadBackupOrFence(t *testing.T) {
 	_, err = connection.FenceMirror(ctx, api.FenceRequest{Realm: "site"})
 	require.NoError(t, err)
 }
+
+func TestBackupRepeatsItsSearchAfterTheProbesHaveTimedOut(t *testing.T) {
+	t.Parallel()
+	realm := startFakeRealm(t, "hq", nil)
+	connection := realm.connectToLeader(t)
+	for _, follower := range realm.nodes[1:] {
+		follower.hasMirror.Store(true)
+		follower.stalledStatusCount.Store(2)
+	}
+
+	var output strings.Builder
+	require.NoError(t, connection.Backup(t.Context(), api.BackupRequest{}, &output))
+	require.Contains(t, []string{"node-1", "node-2"}, output.String())
+}

@@ -60,6 +60,7 @@ func newNode(address string, dialer dialer, isEndpoint bool) (*node, error) {
 func (n *node) newConnection(newCredentials func(*tls.Config) credentials.TransportCredentials) (*grpc.ClientConn, error) {
 	return grpc.NewClient("passthrough:///"+n.address, append(n.dialer.buildSecurityOptions(newCredentials),
 		grpc.WithContextDialer(n.dial),
+		grpc.WithPerRPCCredentials(n.dialer.realm),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(protoconv.Codec{}), grpc.MaxCallRecvMsgSize(protoconv.MaxResponseBytes)),
 		grpc.WithStaticStreamWindowSize(receiveWindowBytes),
 		grpc.WithStaticConnWindowSize(receiveWindowBytes),

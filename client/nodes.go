@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -33,8 +34,9 @@ type nodeSet struct {
 	discovered []string
 	// httpEndpoints have answered as HTTP ports. Surveys skip them until one finds no ready node.
 	httpEndpoints map[string]bool
-	// realm is that of the first answer. Nodes of other realms are never used.
-	realm string
+	// realm is Config.Realm if hasFixedRealm, and else that of the first answer. Nodes of other realms are never used.
+	realm         string
+	hasFixedRealm bool
 	// conflict is set if the configured endpoints belong to different realms.
 	conflict  error
 	roundTrip time.Duration
@@ -78,7 +80,10 @@ func newNodeSet(config Config) (*nodeSet, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &nodeSet{dialer: dialer, endpoints: endpoints, disableDiscovery: config.DisableDiscovery, nodes: map[string]*node{}, httpEndpoints: map[string]bool{}}, nil
+	return &nodeSet{
+		dialer: dialer, endpoints: endpoints, disableDiscovery: config.DisableDiscovery, nodes: map[string]*node{}, httpEndpoints: map[string]bool{},
+		realm: config.Realm, hasFixedRealm: config.Realm != "",
+	}, nil
 }
 
 func (s *nodeSet) close() {
@@ -222,11 +227,19 @@ func (s *nodeSet) getNode(address string) (*node, error) {
 	return s.nodes[address], nil
 }
 
+// MixedRealmsMessage starts the api.CodeInvalidArgument of a client whose endpoints serve several realms, as for a moment in a promotion.
+const MixedRealmsMessage = "endpoints must belong to one realm"
+
 // learnFrom records the realm and the member addresses in a successful answer.
 func (s *nodeSet) learnFrom(answer answer) error {
 	s.realm = cmp.Or(s.realm, answer.status.Realm)
+	s.dialer.realm.setOnce(s.realm)
+	if answer.status.Realm != s.realm && s.hasFixedRealm {
+		return fmt.Errorf("it serves realm %q, expected %q", answer.status.Realm, s.realm)
+	}
 	if answer.status.Realm != s.realm {
-		err := api.Errorf(api.CodeInvalidArgument, "endpoints must belong to one realm, but %s is in %q and another is in %q", answer.node.address, answer.status.Realm, s.realm)
+		err := api.Errorf(api.CodeInvalidArgument, MixedRealmsMessage+", but %s is in %q and another is in %q; "+
+			"to follow a promotion, name the realm with Config.Realm or --via", answer.node.address, answer.status.Realm, s.realm)
 		if slices.Contains(s.endpoints, answer.node.address) {
 			s.conflict = err
 		}

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"iter"
+	"strings"
 
 	"google.golang.org/grpc"
 
@@ -18,6 +19,12 @@ func (c *Client) ReadStream(ctx context.Context, request api.ReadStreamRequest) 
 	err := c.prepareStreamRead(ctx, &request)
 	if err == nil {
 		err = c.invoke(ctx, readCall, pb.Store_ReadStream_FullMethodName, protoconv.ToReadStreamRequest(request), reply)
+	}
+	if request.Backward && request.History == 0 && api.CodeOf(err) == api.CodeFailedPrecondition {
+		// The first attempt has no history, because a backward read with one cannot start beyond the end of the stream.
+		if request.History = c.histories.findHistory(request.Stream, request.ResolveFrom()); request.History != 0 {
+			return c.ReadStream(ctx, request)
+		}
 	}
 	if err != nil {
 		c.histories.recordError(err)
@@ -43,7 +50,7 @@ func (c *Client) takeStreamPage(stream string, message *pb.StreamPage) api.Strea
 // api.ReplayPages is faster than repeated calls.
 func (c *Client) ReadEvents(ctx context.Context, request api.ReadEventsRequest) (api.EventPage, error) {
 	reply := &pb.EventPage{}
-	completeAfter(&request)
+	coverStrictFilter(&request)
 	err := c.prepareReplay(ctx, &request)
 	if err == nil {
 		err = c.invoke(ctx, readCall, pb.Store_ReadEvents_FullMethodName, protoconv.ToReadEventsRequest(request), reply)
@@ -52,11 +59,16 @@ func (c *Client) ReadEvents(ctx context.Context, request api.ReadEventsRequest) 
 		c.histories.recordError(err)
 		return api.EventPage{}, err
 	}
-	page := convertEventPage(reply, &request.Filter)
-	if err := checkTokenApplied(&request, &page); err != nil {
-		return api.EventPage{}, err
-	}
+	page := protoconv.FromEventPage(reply)
 	c.histories.recordEvents(page.Events, &request.Filter)
+	return checkPriorityPage(&request, page)
+}
+
+// checkPriorityPage refuses the page of a node that has ignored request.Priority.
+func checkPriorityPage(request *api.ReadEventsRequest, page api.EventPage) (api.EventPage, error) {
+	if request.Priority && !strings.HasPrefix(string(page.Token), api.PriorityTokenPrefix) {
+		return api.EventPage{}, api.Errorf(api.CodeFailedPrecondition, "the answering node has no priority replay, which needs format version 3; upgrade the realm")
+	}
 	return page, nil
 }
 

@@ -21,25 +21,27 @@ type fallbackNodes struct {
 
 // openSession returns a session on a random node that answers, other than refusing, or nil if that
 // node is not usable. The router does not monitor the node, so the session ends after maxIdleTime.
-func (f *fallbackNodes) openSession(ctx context.Context, refusing *node) *session {
+// The result hasTimedOut is true if a probe has exceeded fallbackProbeTimeout and no node has answered.
+func (f *fallbackNodes) openSession(ctx context.Context, refusing *node) (opened *session, hasTimedOut bool) {
 	for _, index := range rand.Perm(len(f.nodes)) {
 		if f.nodes[index] == refusing {
 			continue
 		}
 		probeCtx, cancel := context.WithTimeout(ctx, fallbackProbeTimeout)
 		answer := f.nodes[index].probe(probeCtx)
+		hasTimedOut = hasTimedOut || probeCtx.Err() != nil
 		cancel()
 		if answer.err != nil {
 			continue // A refusal can take seconds, so the retry timeout allows few attempts.
 		}
 		if !f.isUsable(answer) {
-			return nil
+			return nil, false
 		}
-		opened := newSession(ctx, answer.node)
+		opened = newSession(ctx, answer.node)
 		time.AfterFunc(maxIdleTime, opened.cancel)
-		return opened
+		return opened, false
 	}
-	return nil
+	return nil, hasTimedOut
 }
 
 func (f *fallbackNodes) isUsable(answer answer) bool {

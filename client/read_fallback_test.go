@@ -10,7 +10,6 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/client"
 	"github.com/kolvana/realmlog/internal/fleet/linkproxy"
-	"github.com/kolvana/realmlog/internal/log/history"
 )
 
 // ReadEvents returns one event whose ID is the node's name, if the node has the mirror.
@@ -56,22 +55,4 @@ func TestRefusedReadIsNotSentToAnExcludedNodeOrAnotherRealm(t *testing.T) {
 	require.NoError(t, other.nodes[1].link.SetState(linkproxy.StateUp))
 	_, err := connection.ReadEvents(t.Context(), api.ReadEventsRequest{})
 	require.ErrorContains(t, err, "still copying")
-}
-
-func TestTokenIsNotIgnoredByANodeThatKnowsNone(t *testing.T) {
-	t.Parallel()
-	realm := startFakeRealm(t, "hq", nil)
-	realm.nodes[0].hasMirror.Store(true)
-	connection := realm.connectToLeader(t)
-	token := history.Token{Realm: "site-01", Cursor: 9, Points: []history.Point{{Realm: "site-01", Position: 9}}}
-	request := api.ReadEventsRequest{Token: token.Encode()}
-	_, err := connection.ReadEvents(t.Context(), request)
-	require.Equal(t, api.CodeFailedPrecondition, api.CodeOf(err))
-	for _, err := range api.ReplayEvents(t.Context(), connection, request) {
-		require.Equal(t, api.CodeFailedPrecondition, api.CodeOf(err))
-	}
-	request.Realm = token.Realm
-	page, err := connection.ReadEvents(t.Context(), request)
-	require.NoError(t, err)
-	require.EqualValues(t, 10, page.Events[0].Cursor)
 }

@@ -1,9 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"slices"
+	"sync/atomic"
 
 	"google.golang.org/grpc"
 
@@ -17,14 +19,11 @@ import (
 // StreamEvents implements api.PageStreamer. It fetches a long backlog as stored blocks from
 // the nodes other than the leader, and decodes them on several cores.
 func (c *Client) StreamEvents(ctx context.Context, request api.ReadEventsRequest) iter.Seq2[api.EventPage, error] {
-	completeAfter(&request)
+	coverStrictFilter(&request)
 	return func(yield func(api.EventPage, error) bool) {
-		isFirstPage := true
-		for page, err := range replay.ReadPages(ctx, replaySource{&c.hedger, c.router}, c.openEventPages, request) {
-			if err == nil && isFirstPage {
-				if err, isFirstPage = checkTokenApplied(&request, &page), false; err != nil {
-					page = api.EventPage{}
-				}
+		for page, err := range replay.ReadPages(ctx, replaySource{&c.hedger, &c.planHedger, c.router, &c.histories, new(atomic.Pointer[node])}, c.openEventPages, request) {
+			if err == nil {
+				page, err = checkPriorityPage(&request, page)
 			}
 			c.histories.recordEvents(page.Events, &request.Filter)
 			if !yield(page, err) || err != nil {
@@ -35,72 +34,66 @@ func (c *Client) StreamEvents(ctx context.Context, request api.ReadEventsRequest
 }
 
 func (c *Client) openEventPages(ctx context.Context, request api.ReadEventsRequest, planAfterEvents uint64) iter.Seq2[api.EventPage, error] {
+	needsFullTokens := cmp.Or(request.TokenFormat, api.TokenFull) == api.TokenFull
+	var expander history.Expander
 	return pageStream[api.ReadEventsRequest, api.EventPage, *pb.EventPage]{
 		open: func(ctx context.Context, store pb.StoreClient, request api.ReadEventsRequest) (grpc.ClientStream, error) {
 			message := protoconv.ToReadEventsRequest(request)
-			message.PlanAfterEvents = planAfterEvents
+			message.PlanAfterEvents, message.CompactsLaterTokens = planAfterEvents, needsFullTokens
 			return store.SubscribeEvents(ctx, message)
 		},
 		newMessage: func() *pb.EventPage { return new(pb.EventPage) },
-		convert:    func(message *pb.EventPage) api.EventPage { return convertEventPage(message, &request.Filter) },
-		prepare:    c.prepareReplay, advance: (*api.ReadEventsRequest).Advance, mayEndEarly: true,
+		convert: func(message *pb.EventPage) api.EventPage {
+			page := protoconv.FromEventPage(message)
+			if needsFullTokens {
+				expander.ExpandToken(&page)
+			}
+			return page
+		},
+		prepare: c.prepareReplay, advance: (*api.ReadEventsRequest).Advance, mayEndEarly: true,
 	}.readPages(ctx, c, request)
 }
 
-// completeAfter gives request the cursor of its token, for a node of format version 1, which ignores tokens.
-func completeAfter(request *api.ReadEventsRequest) {
-	if request.After > 0 || request.Token == "" {
-		return
+// coverStrictFilter makes a node of format version 2, which ignores Filter.Strict, refuse a user from whom it might omit an event.
+func coverStrictFilter(request *api.ReadEventsRequest) {
+	if request.Filter.Strict {
+		request.Filter.RequiredPrefixes = request.Filter.ListCoveringPrefixes(request.Realm)
 	}
-	if token, err := history.DecodeToken(request.Token); err == nil && token.Realm == request.Realm {
-		request.After = token.Cursor
-	}
-}
-
-// checkTokenApplied refuses the page of such a node if it has started at the beginning instead of at the points of the token.
-func checkTokenApplied(request *api.ReadEventsRequest, page *api.EventPage) error {
-	if page.Token != "" || request.After > 0 {
-		return nil
-	}
-	if token, err := history.DecodeToken(request.Token); err != nil || len(token.Points) == 0 {
-		return err
-	}
-	return api.Errorf(api.CodeFailedPrecondition, "the node has format version 1, which cannot resume this replay from the token; repeat the request once all nodes are upgraded")
-}
-
-// convertEventPage applies the realm patterns of filter for a node of format version 1, which ignores them and returns no token.
-func convertEventPage(message *pb.EventPage, filter *api.Filter) api.EventPage {
-	page := protoconv.FromEventPage(message)
-	if page.Token == "" && filter.HasRealmPatterns() {
-		page.Events = slices.DeleteFunc(page.Events, func(event api.Event) bool {
-			realm, _ := api.SplitStream(event.Stream)
-			streams := api.Filter{StreamPrefix: filter.ResolveFor(realm).StreamPrefix}
-			return !filter.SelectsRealm(realm) || !streams.Matches(&event)
-		})
-	}
-	return page
 }
 
 // replaySource implements replay.Source over all nodes of the realm.
 type replaySource struct {
-	hedger *hedger
-	router *router
+	// A plan takes longer than a fetch, and must not make its node look slow.
+	hedger, planHedger *hedger
+	router             *router
+	histories          *seenHistories
+	// planner has answered the last plan, and so has cached what the next one needs.
+	planner *atomic.Pointer[node]
 }
 
 func (s replaySource) PlanReplay(ctx context.Context, request replay.PlanRequest) (replay.Plan, error) {
 	message := protoconv.ToPlanRequest(request)
-	return callHedged(ctx, s.hedger, s.listCandidates(nil), func(ctx context.Context, target *node) (replay.Plan, error) {
+	candidates := s.listCandidates(nil, nil)
+	for index := range candidates {
+		if next := &candidates[index]; next.node == s.planner.Load() && !next.isLastResort {
+			next.rank = holderRank
+		}
+	}
+	plan, err := callHedged(ctx, s.planHedger, candidates, func(ctx context.Context, target *node) (replay.Plan, error) {
 		reply, err := pb.NewReplayClient(target.connection).PlanReplay(ctx, message)
 		if err != nil {
 			return replay.Plan{}, err
 		}
+		s.planner.Store(target)
 		return protoconv.FromPlan(reply)
 	})
+	s.histories.recordPlan(&plan)
+	return plan, err
 }
 
 func (s replaySource) FetchGroup(ctx context.Context, request replay.FetchRequest) (replay.Group, error) {
 	message := protoconv.ToFetchRequest(request)
-	return callHedged(ctx, s.hedger, s.listCandidates(request.Nodes), func(ctx context.Context, target *node) (replay.Group, error) {
+	return callHedged(ctx, s.hedger, s.listCandidates(request.Nodes, request.FirstNodes), func(ctx context.Context, target *node) (replay.Group, error) {
 		reply, err := pb.NewReplayClient(target.connection).FetchGroup(ctx, message)
 		if err != nil {
 			return replay.Group{}, err
@@ -109,18 +102,40 @@ func (s replaySource) FetchGroup(ctx context.Context, request replay.FetchReques
 	})
 }
 
-// listCandidates prefers the members in holders, and ranks the leader last. Any node can answer for any range.
-func (s replaySource) listCandidates(holders []string) (candidates []candidate) {
-	const holderRank, otherRank, leaderRank = 0, 1, 2
+// NewHolderSelection implements replay.HolderSelector. It prefers the first holder, which has indexed the most, unless that is the leader or suspected.
+func (s replaySource) NewHolderSelection() func(nodes []string) string {
+	known, preferred := s.router.fallbacks.Load(), map[string]bool{}
+	for _, target := range known.nodes {
+		name := known.findName(target)
+		s.hedger.updateLoad(target, func(load *nodeLoad) { preferred[name] = name != known.status.Leader && load.suspectedAt.IsZero() })
+	}
+	return func(nodes []string) string {
+		return nodes[max(0, slices.IndexFunc(nodes, func(name string) bool { return preferred[name] }))]
+	}
+}
+
+// The ranks of the candidates for a call. A partial holder stores only some of its ranges.
+const (
+	holderRank = iota
+	partialHolderRank
+	otherRank
+	leaderRank
+)
+
+// listCandidates ranks the leader last. Any node can answer for any range, but one that must ask a holder is slower than a slow holder.
+func (s replaySource) listCandidates(holders, partialHolders []string) (candidates []candidate) {
 	known := s.router.fallbacks.Load()
 	for _, target := range known.nodes {
 		rank := otherRank
-		if name := known.findName(target); name == known.status.Leader {
+		switch name := known.findName(target); {
+		case name == known.status.Leader:
 			rank = leaderRank
-		} else if slices.Contains(holders, name) {
+		case slices.Contains(holders, name):
 			rank = holderRank
+		case slices.Contains(partialHolders, name):
+			rank = partialHolderRank
 		}
-		candidates = append(candidates, candidate{node: target, rank: rank, isLastResort: rank == leaderRank})
+		candidates = append(candidates, candidate{node: target, rank: rank, isLastResort: rank == leaderRank || rank == otherRank && len(partialHolders) > 0})
 	}
 	return candidates
 }

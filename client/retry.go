@@ -62,7 +62,7 @@ type retrier struct {
 func (r *retrier) acquireSession(ctx context.Context) (*session, error) {
 	var fallback *session
 	if r.refusingNode != nil {
-		fallback = r.client.router.fallbacks.Load().openSession(ctx, r.refusingNode)
+		fallback, _ = r.client.router.fallbacks.Load().openSession(ctx, r.refusingNode)
 	}
 	r.usesFallback = fallback != nil
 	if r.usesFallback {

@@ -240,6 +240,8 @@ type Job struct {
 	RebuildDelay   *durationpb.Duration   `protobuf:"bytes,19,opt,name=rebuild_delay,json=rebuildDelay,proto3" json:"rebuild_delay,omitempty"`
 	OptionalInputs []string               `protobuf:"bytes,20,rep,name=optional_inputs,json=optionalInputs,proto3" json:"optional_inputs,omitempty"`
 	OptionalAfter  *durationpb.Duration   `protobuf:"bytes,21,opt,name=optional_after,json=optionalAfter,proto3" json:"optional_after,omitempty"`
+	Time           *JobTime               `protobuf:"bytes,24,opt,name=time,proto3" json:"time,omitempty"`
+	Secrets        []string               `protobuf:"bytes,25,rep,name=secrets,proto3" json:"secrets,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -407,6 +409,96 @@ func (x *Job) GetOptionalAfter() *durationpb.Duration {
 	return nil
 }
 
+func (x *Job) GetTime() *JobTime {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+func (x *Job) GetSecrets() []string {
+	if x != nil {
+		return x.Secrets
+	}
+	return nil
+}
+
+type JobTime struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Variable      string                 `protobuf:"bytes,1,opt,name=variable,proto3" json:"variable,omitempty"`
+	Format        string                 `protobuf:"bytes,2,opt,name=format,proto3" json:"format,omitempty"`
+	Period        string                 `protobuf:"bytes,3,opt,name=period,proto3" json:"period,omitempty"`
+	Start         string                 `protobuf:"bytes,4,opt,name=start,proto3" json:"start,omitempty"`
+	Zone          string                 `protobuf:"bytes,5,opt,name=zone,proto3" json:"zone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobTime) Reset() {
+	*x = JobTime{}
+	mi := &file_realmlogv1_build_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobTime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobTime) ProtoMessage() {}
+
+func (x *JobTime) ProtoReflect() protoreflect.Message {
+	mi := &file_realmlogv1_build_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobTime.ProtoReflect.Descriptor instead.
+func (*JobTime) Descriptor() ([]byte, []int) {
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *JobTime) GetVariable() string {
+	if x != nil {
+		return x.Variable
+	}
+	return ""
+}
+
+func (x *JobTime) GetFormat() string {
+	if x != nil {
+		return x.Format
+	}
+	return ""
+}
+
+func (x *JobTime) GetPeriod() string {
+	if x != nil {
+		return x.Period
+	}
+	return ""
+}
+
+func (x *JobTime) GetStart() string {
+	if x != nil {
+		return x.Start
+	}
+	return ""
+}
+
+func (x *JobTime) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
 type JobSource struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StreamPrefix  string                 `protobuf:"bytes,1,opt,name=stream_prefix,json=streamPrefix,proto3" json:"stream_prefix,omitempty"`
@@ -418,7 +510,7 @@ type JobSource struct {
 
 func (x *JobSource) Reset() {
 	*x = JobSource{}
-	mi := &file_realmlogv1_build_proto_msgTypes[4]
+	mi := &file_realmlogv1_build_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -430,7 +522,7 @@ func (x *JobSource) String() string {
 func (*JobSource) ProtoMessage() {}
 
 func (x *JobSource) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[4]
+	mi := &file_realmlogv1_build_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -443,7 +535,7 @@ func (x *JobSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobSource.ProtoReflect.Descriptor instead.
 func (*JobSource) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{4}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *JobSource) GetStreamPrefix() string {
@@ -481,7 +573,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_realmlogv1_build_proto_msgTypes[5]
+	mi := &file_realmlogv1_build_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -493,7 +585,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[5]
+	mi := &file_realmlogv1_build_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -506,7 +598,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{5}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Schedule) GetCron() string {
@@ -576,13 +668,19 @@ type JobInfo struct {
 	OptionalAfter    *durationpb.Duration   `protobuf:"bytes,21,opt,name=optional_after,json=optionalAfter,proto3" json:"optional_after,omitempty"`
 	CodeVersion      string                 `protobuf:"bytes,22,opt,name=code_version,json=codeVersion,proto3" json:"code_version,omitempty"`
 	RebuildRequested bool                   `protobuf:"varint,23,opt,name=rebuild_requested,json=rebuildRequested,proto3" json:"rebuild_requested,omitempty"`
+	Time             *JobTime               `protobuf:"bytes,24,opt,name=time,proto3" json:"time,omitempty"`
+	Secrets          []string               `protobuf:"bytes,25,rep,name=secrets,proto3" json:"secrets,omitempty"`
+	InvalidTimeCount int64                  `protobuf:"varint,26,opt,name=invalid_time_count,json=invalidTimeCount,proto3" json:"invalid_time_count,omitempty"`
+	LastInvalidTime  string                 `protobuf:"bytes,27,opt,name=last_invalid_time,json=lastInvalidTime,proto3" json:"last_invalid_time,omitempty"`
+	CanaryRealms     []string               `protobuf:"bytes,28,rep,name=canary_realms,json=canaryRealms,proto3" json:"canary_realms,omitempty"`
+	Canary           *JobCanary             `protobuf:"bytes,29,opt,name=canary,proto3" json:"canary,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *JobInfo) Reset() {
 	*x = JobInfo{}
-	mi := &file_realmlogv1_build_proto_msgTypes[6]
+	mi := &file_realmlogv1_build_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -594,7 +692,7 @@ func (x *JobInfo) String() string {
 func (*JobInfo) ProtoMessage() {}
 
 func (x *JobInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[6]
+	mi := &file_realmlogv1_build_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -607,7 +705,7 @@ func (x *JobInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobInfo.ProtoReflect.Descriptor instead.
 func (*JobInfo) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{6}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *JobInfo) GetName() string {
@@ -771,6 +869,108 @@ func (x *JobInfo) GetRebuildRequested() bool {
 	return false
 }
 
+func (x *JobInfo) GetTime() *JobTime {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+func (x *JobInfo) GetSecrets() []string {
+	if x != nil {
+		return x.Secrets
+	}
+	return nil
+}
+
+func (x *JobInfo) GetInvalidTimeCount() int64 {
+	if x != nil {
+		return x.InvalidTimeCount
+	}
+	return 0
+}
+
+func (x *JobInfo) GetLastInvalidTime() string {
+	if x != nil {
+		return x.LastInvalidTime
+	}
+	return ""
+}
+
+func (x *JobInfo) GetCanaryRealms() []string {
+	if x != nil {
+		return x.CanaryRealms
+	}
+	return nil
+}
+
+func (x *JobInfo) GetCanary() *JobCanary {
+	if x != nil {
+		return x.Canary
+	}
+	return nil
+}
+
+type JobCanary struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Realms        []string               `protobuf:"bytes,1,rep,name=realms,proto3" json:"realms,omitempty"`
+	CodeVersion   string                 `protobuf:"bytes,2,opt,name=code_version,json=codeVersion,proto3" json:"code_version,omitempty"`
+	UpdatedAt     *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=updated_at,json=updatedAt,proto3" json:"updated_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobCanary) Reset() {
+	*x = JobCanary{}
+	mi := &file_realmlogv1_build_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobCanary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobCanary) ProtoMessage() {}
+
+func (x *JobCanary) ProtoReflect() protoreflect.Message {
+	mi := &file_realmlogv1_build_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobCanary.ProtoReflect.Descriptor instead.
+func (*JobCanary) Descriptor() ([]byte, []int) {
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *JobCanary) GetRealms() []string {
+	if x != nil {
+		return x.Realms
+	}
+	return nil
+}
+
+func (x *JobCanary) GetCodeVersion() string {
+	if x != nil {
+		return x.CodeVersion
+	}
+	return ""
+}
+
+func (x *JobCanary) GetUpdatedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.UpdatedAt
+	}
+	return nil
+}
+
 type JobList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Jobs          []*JobInfo             `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
@@ -781,7 +981,7 @@ type JobList struct {
 
 func (x *JobList) Reset() {
 	*x = JobList{}
-	mi := &file_realmlogv1_build_proto_msgTypes[7]
+	mi := &file_realmlogv1_build_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +993,7 @@ func (x *JobList) String() string {
 func (*JobList) ProtoMessage() {}
 
 func (x *JobList) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[7]
+	mi := &file_realmlogv1_build_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +1006,7 @@ func (x *JobList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobList.ProtoReflect.Descriptor instead.
 func (*JobList) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{7}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *JobList) GetJobs() []*JobInfo {
@@ -828,13 +1028,14 @@ type ApplyJobsRequest struct {
 	Jobs          []*Job                 `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
 	DryRun        bool                   `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	Code          []byte                 `protobuf:"bytes,3,opt,name=code,proto3" json:"code,omitempty"`
+	CanaryRealms  []string               `protobuf:"bytes,4,rep,name=canary_realms,json=canaryRealms,proto3" json:"canary_realms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ApplyJobsRequest) Reset() {
 	*x = ApplyJobsRequest{}
-	mi := &file_realmlogv1_build_proto_msgTypes[8]
+	mi := &file_realmlogv1_build_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +1047,7 @@ func (x *ApplyJobsRequest) String() string {
 func (*ApplyJobsRequest) ProtoMessage() {}
 
 func (x *ApplyJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[8]
+	mi := &file_realmlogv1_build_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +1060,7 @@ func (x *ApplyJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyJobsRequest.ProtoReflect.Descriptor instead.
 func (*ApplyJobsRequest) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{8}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ApplyJobsRequest) GetJobs() []*Job {
@@ -883,6 +1084,73 @@ func (x *ApplyJobsRequest) GetCode() []byte {
 	return nil
 }
 
+func (x *ApplyJobsRequest) GetCanaryRealms() []string {
+	if x != nil {
+		return x.CanaryRealms
+	}
+	return nil
+}
+
+type RollBackJobRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	DryRun        bool                   `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RollBackJobRequest) Reset() {
+	*x = RollBackJobRequest{}
+	mi := &file_realmlogv1_build_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RollBackJobRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RollBackJobRequest) ProtoMessage() {}
+
+func (x *RollBackJobRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_realmlogv1_build_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RollBackJobRequest.ProtoReflect.Descriptor instead.
+func (*RollBackJobRequest) Descriptor() ([]byte, []int) {
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RollBackJobRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RollBackJobRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *RollBackJobRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
 type JobRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -892,7 +1160,7 @@ type JobRequest struct {
 
 func (x *JobRequest) Reset() {
 	*x = JobRequest{}
-	mi := &file_realmlogv1_build_proto_msgTypes[9]
+	mi := &file_realmlogv1_build_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +1172,7 @@ func (x *JobRequest) String() string {
 func (*JobRequest) ProtoMessage() {}
 
 func (x *JobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[9]
+	mi := &file_realmlogv1_build_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +1185,7 @@ func (x *JobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobRequest.ProtoReflect.Descriptor instead.
 func (*JobRequest) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{9}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *JobRequest) GetName() string {
@@ -937,7 +1205,7 @@ type Instance struct {
 
 func (x *Instance) Reset() {
 	*x = Instance{}
-	mi := &file_realmlogv1_build_proto_msgTypes[10]
+	mi := &file_realmlogv1_build_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1217,7 @@ func (x *Instance) String() string {
 func (*Instance) ProtoMessage() {}
 
 func (x *Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[10]
+	mi := &file_realmlogv1_build_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1230,7 @@ func (x *Instance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instance.ProtoReflect.Descriptor instead.
 func (*Instance) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{10}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Instance) GetPartition() string {
@@ -990,7 +1258,7 @@ type Output struct {
 
 func (x *Output) Reset() {
 	*x = Output{}
-	mi := &file_realmlogv1_build_proto_msgTypes[11]
+	mi := &file_realmlogv1_build_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1270,7 @@ func (x *Output) String() string {
 func (*Output) ProtoMessage() {}
 
 func (x *Output) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[11]
+	mi := &file_realmlogv1_build_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1283,7 @@ func (x *Output) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Output.ProtoReflect.Descriptor instead.
 func (*Output) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{11}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Output) GetSizeBytes() int64 {
@@ -1054,7 +1322,7 @@ type OutputContent struct {
 
 func (x *OutputContent) Reset() {
 	*x = OutputContent{}
-	mi := &file_realmlogv1_build_proto_msgTypes[12]
+	mi := &file_realmlogv1_build_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1334,7 @@ func (x *OutputContent) String() string {
 func (*OutputContent) ProtoMessage() {}
 
 func (x *OutputContent) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[12]
+	mi := &file_realmlogv1_build_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1347,7 @@ func (x *OutputContent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputContent.ProtoReflect.Descriptor instead.
 func (*OutputContent) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{12}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OutputContent) GetPartition() string {
@@ -1141,7 +1409,7 @@ type PartitionRequest struct {
 
 func (x *PartitionRequest) Reset() {
 	*x = PartitionRequest{}
-	mi := &file_realmlogv1_build_proto_msgTypes[13]
+	mi := &file_realmlogv1_build_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1421,7 @@ func (x *PartitionRequest) String() string {
 func (*PartitionRequest) ProtoMessage() {}
 
 func (x *PartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[13]
+	mi := &file_realmlogv1_build_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1434,7 @@ func (x *PartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionRequest.ProtoReflect.Descriptor instead.
 func (*PartitionRequest) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{13}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PartitionRequest) GetPartition() string {
@@ -1198,13 +1466,15 @@ type Partition struct {
 	ConsumersTruncated bool                   `protobuf:"varint,10,opt,name=consumers_truncated,json=consumersTruncated,proto3" json:"consumers_truncated,omitempty"`
 	CodeVersion        string                 `protobuf:"bytes,11,opt,name=code_version,json=codeVersion,proto3" json:"code_version,omitempty"`
 	OmittedInputs      []string               `protobuf:"bytes,12,rep,name=omitted_inputs,json=omittedInputs,proto3" json:"omitted_inputs,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The instance can be stale or tainted for a cause that only another realm can see. A want asks that realm.
+	Unconfirmed   bool `protobuf:"varint,13,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Partition) Reset() {
 	*x = Partition{}
-	mi := &file_realmlogv1_build_proto_msgTypes[14]
+	mi := &file_realmlogv1_build_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1486,7 @@ func (x *Partition) String() string {
 func (*Partition) ProtoMessage() {}
 
 func (x *Partition) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[14]
+	mi := &file_realmlogv1_build_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1499,7 @@ func (x *Partition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partition.ProtoReflect.Descriptor instead.
 func (*Partition) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{14}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Partition) GetPartition() string {
@@ -1316,6 +1586,13 @@ func (x *Partition) GetOmittedInputs() []string {
 	return nil
 }
 
+func (x *Partition) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
+}
+
 type PartitionList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Partitions    []*Partition           `protobuf:"bytes,1,rep,name=partitions,proto3" json:"partitions,omitempty"`
@@ -1326,7 +1603,7 @@ type PartitionList struct {
 
 func (x *PartitionList) Reset() {
 	*x = PartitionList{}
-	mi := &file_realmlogv1_build_proto_msgTypes[15]
+	mi := &file_realmlogv1_build_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1615,7 @@ func (x *PartitionList) String() string {
 func (*PartitionList) ProtoMessage() {}
 
 func (x *PartitionList) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[15]
+	mi := &file_realmlogv1_build_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1628,7 @@ func (x *PartitionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionList.ProtoReflect.Descriptor instead.
 func (*PartitionList) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{15}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PartitionList) GetPartitions() []*Partition {
@@ -1381,7 +1658,7 @@ type CreateTaintRequest struct {
 
 func (x *CreateTaintRequest) Reset() {
 	*x = CreateTaintRequest{}
-	mi := &file_realmlogv1_build_proto_msgTypes[16]
+	mi := &file_realmlogv1_build_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1670,7 @@ func (x *CreateTaintRequest) String() string {
 func (*CreateTaintRequest) ProtoMessage() {}
 
 func (x *CreateTaintRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[16]
+	mi := &file_realmlogv1_build_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1683,7 @@ func (x *CreateTaintRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTaintRequest.ProtoReflect.Descriptor instead.
 func (*CreateTaintRequest) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{16}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CreateTaintRequest) GetId() string {
@@ -1457,13 +1734,14 @@ type Taint struct {
 	CreatedAt           *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
 	PartitionsTruncated bool                   `protobuf:"varint,9,opt,name=partitions_truncated,json=partitionsTruncated,proto3" json:"partitions_truncated,omitempty"`
 	Message             string                 `protobuf:"bytes,10,opt,name=message,proto3" json:"message,omitempty"`
+	Progress            *OperationProgress     `protobuf:"bytes,11,opt,name=progress,proto3" json:"progress,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Taint) Reset() {
 	*x = Taint{}
-	mi := &file_realmlogv1_build_proto_msgTypes[17]
+	mi := &file_realmlogv1_build_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1475,7 +1753,7 @@ func (x *Taint) String() string {
 func (*Taint) ProtoMessage() {}
 
 func (x *Taint) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[17]
+	mi := &file_realmlogv1_build_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1488,7 +1766,7 @@ func (x *Taint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Taint.ProtoReflect.Descriptor instead.
 func (*Taint) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{17}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Taint) GetId() string {
@@ -1561,6 +1839,13 @@ func (x *Taint) GetMessage() string {
 	return ""
 }
 
+func (x *Taint) GetProgress() *OperationProgress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
 type TaintList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Taints        []*Taint               `protobuf:"bytes,1,rep,name=taints,proto3" json:"taints,omitempty"`
@@ -1571,7 +1856,7 @@ type TaintList struct {
 
 func (x *TaintList) Reset() {
 	*x = TaintList{}
-	mi := &file_realmlogv1_build_proto_msgTypes[18]
+	mi := &file_realmlogv1_build_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1583,7 +1868,7 @@ func (x *TaintList) String() string {
 func (*TaintList) ProtoMessage() {}
 
 func (x *TaintList) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[18]
+	mi := &file_realmlogv1_build_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1596,7 +1881,7 @@ func (x *TaintList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaintList.ProtoReflect.Descriptor instead.
 func (*TaintList) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{18}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TaintList) GetTaints() []*Taint {
@@ -1636,13 +1921,17 @@ type Run struct {
 	LastHeartbeatAt  *timestamppb.Timestamp `protobuf:"bytes,18,opt,name=last_heartbeat_at,json=lastHeartbeatAt,proto3" json:"last_heartbeat_at,omitempty"`
 	EndedAt          *timestamppb.Timestamp `protobuf:"bytes,19,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`
 	WantIdsTruncated bool                   `protobuf:"varint,20,opt,name=want_ids_truncated,json=wantIdsTruncated,proto3" json:"want_ids_truncated,omitempty"`
+	PendingDelivery  bool                   `protobuf:"varint,21,opt,name=pending_delivery,json=pendingDelivery,proto3" json:"pending_delivery,omitempty"`
+	Refusal          string                 `protobuf:"bytes,22,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	CodeVersion      string                 `protobuf:"bytes,23,opt,name=code_version,json=codeVersion,proto3" json:"code_version,omitempty"`
+	Sources          []*JobSource           `protobuf:"bytes,24,rep,name=sources,proto3" json:"sources,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_realmlogv1_build_proto_msgTypes[19]
+	mi := &file_realmlogv1_build_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1654,7 +1943,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[19]
+	mi := &file_realmlogv1_build_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1667,7 +1956,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{19}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Run) GetId() string {
@@ -1810,6 +2099,34 @@ func (x *Run) GetWantIdsTruncated() bool {
 	return false
 }
 
+func (x *Run) GetPendingDelivery() bool {
+	if x != nil {
+		return x.PendingDelivery
+	}
+	return false
+}
+
+func (x *Run) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
+func (x *Run) GetCodeVersion() string {
+	if x != nil {
+		return x.CodeVersion
+	}
+	return ""
+}
+
+func (x *Run) GetSources() []*JobSource {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
+}
+
 type RunList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Runs          []*Run                 `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
@@ -1820,7 +2137,7 @@ type RunList struct {
 
 func (x *RunList) Reset() {
 	*x = RunList{}
-	mi := &file_realmlogv1_build_proto_msgTypes[20]
+	mi := &file_realmlogv1_build_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1832,7 +2149,7 @@ func (x *RunList) String() string {
 func (*RunList) ProtoMessage() {}
 
 func (x *RunList) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[20]
+	mi := &file_realmlogv1_build_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1845,7 +2162,7 @@ func (x *RunList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunList.ProtoReflect.Descriptor instead.
 func (*RunList) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{20}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RunList) GetRuns() []*Run {
@@ -1873,7 +2190,7 @@ type RunLogsRequest struct {
 
 func (x *RunLogsRequest) Reset() {
 	*x = RunLogsRequest{}
-	mi := &file_realmlogv1_build_proto_msgTypes[21]
+	mi := &file_realmlogv1_build_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1885,7 +2202,7 @@ func (x *RunLogsRequest) String() string {
 func (*RunLogsRequest) ProtoMessage() {}
 
 func (x *RunLogsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[21]
+	mi := &file_realmlogv1_build_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1898,7 +2215,7 @@ func (x *RunLogsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunLogsRequest.ProtoReflect.Descriptor instead.
 func (*RunLogsRequest) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{21}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RunLogsRequest) GetId() string {
@@ -1933,7 +2250,7 @@ type RunLogs struct {
 
 func (x *RunLogs) Reset() {
 	*x = RunLogs{}
-	mi := &file_realmlogv1_build_proto_msgTypes[22]
+	mi := &file_realmlogv1_build_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1945,7 +2262,7 @@ func (x *RunLogs) String() string {
 func (*RunLogs) ProtoMessage() {}
 
 func (x *RunLogs) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[22]
+	mi := &file_realmlogv1_build_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1958,7 +2275,7 @@ func (x *RunLogs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunLogs.ProtoReflect.Descriptor instead.
 func (*RunLogs) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{22}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RunLogs) GetData() []byte {
@@ -1993,13 +2310,15 @@ type Worker struct {
 	RegisteredAt     *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=registered_at,json=registeredAt,proto3" json:"registered_at,omitempty"`
 	LiveRunCount     *int64                 `protobuf:"varint,7,opt,name=live_run_count,json=liveRunCount,proto3,oneof" json:"live_run_count,omitempty"`
 	QuarantineReason string                 `protobuf:"bytes,8,opt,name=quarantine_reason,json=quarantineReason,proto3" json:"quarantine_reason,omitempty"`
+	PendingDelivery  bool                   `protobuf:"varint,9,opt,name=pending_delivery,json=pendingDelivery,proto3" json:"pending_delivery,omitempty"`
+	Refusal          string                 `protobuf:"bytes,10,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Worker) Reset() {
 	*x = Worker{}
-	mi := &file_realmlogv1_build_proto_msgTypes[23]
+	mi := &file_realmlogv1_build_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2011,7 +2330,7 @@ func (x *Worker) String() string {
 func (*Worker) ProtoMessage() {}
 
 func (x *Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[23]
+	mi := &file_realmlogv1_build_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2024,7 +2343,7 @@ func (x *Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worker.ProtoReflect.Descriptor instead.
 func (*Worker) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{23}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Worker) GetName() string {
@@ -2083,6 +2402,20 @@ func (x *Worker) GetQuarantineReason() string {
 	return ""
 }
 
+func (x *Worker) GetPendingDelivery() bool {
+	if x != nil {
+		return x.PendingDelivery
+	}
+	return false
+}
+
+func (x *Worker) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
 type WorkerList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Workers       []*Worker              `protobuf:"bytes,1,rep,name=workers,proto3" json:"workers,omitempty"`
@@ -2093,7 +2426,7 @@ type WorkerList struct {
 
 func (x *WorkerList) Reset() {
 	*x = WorkerList{}
-	mi := &file_realmlogv1_build_proto_msgTypes[24]
+	mi := &file_realmlogv1_build_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2105,7 +2438,7 @@ func (x *WorkerList) String() string {
 func (*WorkerList) ProtoMessage() {}
 
 func (x *WorkerList) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[24]
+	mi := &file_realmlogv1_build_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2118,7 +2451,7 @@ func (x *WorkerList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerList.ProtoReflect.Descriptor instead.
 func (*WorkerList) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{24}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *WorkerList) GetWorkers() []*Worker {
@@ -2145,7 +2478,7 @@ type DrainWorkerRequest struct {
 
 func (x *DrainWorkerRequest) Reset() {
 	*x = DrainWorkerRequest{}
-	mi := &file_realmlogv1_build_proto_msgTypes[25]
+	mi := &file_realmlogv1_build_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2157,7 +2490,7 @@ func (x *DrainWorkerRequest) String() string {
 func (*DrainWorkerRequest) ProtoMessage() {}
 
 func (x *DrainWorkerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[25]
+	mi := &file_realmlogv1_build_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2170,7 +2503,7 @@ func (x *DrainWorkerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainWorkerRequest.ProtoReflect.Descriptor instead.
 func (*DrainWorkerRequest) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{25}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DrainWorkerRequest) GetName() string {
@@ -2196,7 +2529,7 @@ type RenewWorkerRequest struct {
 
 func (x *RenewWorkerRequest) Reset() {
 	*x = RenewWorkerRequest{}
-	mi := &file_realmlogv1_build_proto_msgTypes[26]
+	mi := &file_realmlogv1_build_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2208,7 +2541,7 @@ func (x *RenewWorkerRequest) String() string {
 func (*RenewWorkerRequest) ProtoMessage() {}
 
 func (x *RenewWorkerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[26]
+	mi := &file_realmlogv1_build_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2221,7 +2554,7 @@ func (x *RenewWorkerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewWorkerRequest.ProtoReflect.Descriptor instead.
 func (*RenewWorkerRequest) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{26}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RenewWorkerRequest) GetName() string {
@@ -2240,7 +2573,7 @@ type WorkerRenewal struct {
 
 func (x *WorkerRenewal) Reset() {
 	*x = WorkerRenewal{}
-	mi := &file_realmlogv1_build_proto_msgTypes[27]
+	mi := &file_realmlogv1_build_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2252,7 +2585,7 @@ func (x *WorkerRenewal) String() string {
 func (*WorkerRenewal) ProtoMessage() {}
 
 func (x *WorkerRenewal) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[27]
+	mi := &file_realmlogv1_build_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2265,7 +2598,7 @@ func (x *WorkerRenewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerRenewal.ProtoReflect.Descriptor instead.
 func (*WorkerRenewal) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{27}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *WorkerRenewal) GetInterval() *durationpb.Duration {
@@ -2287,7 +2620,7 @@ type CreateWantRequest struct {
 
 func (x *CreateWantRequest) Reset() {
 	*x = CreateWantRequest{}
-	mi := &file_realmlogv1_build_proto_msgTypes[28]
+	mi := &file_realmlogv1_build_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2299,7 +2632,7 @@ func (x *CreateWantRequest) String() string {
 func (*CreateWantRequest) ProtoMessage() {}
 
 func (x *CreateWantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[28]
+	mi := &file_realmlogv1_build_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2312,7 +2645,7 @@ func (x *CreateWantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateWantRequest.ProtoReflect.Descriptor instead.
 func (*CreateWantRequest) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{28}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CreateWantRequest) GetId() string {
@@ -2359,13 +2692,18 @@ type Want struct {
 	CreatedAt       *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
 	ExpiresAt       *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	EndedAt         *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The instance that satisfied the want may lack an earlier source event or input, or has another job version.
+	Stale bool `protobuf:"varint,14,opt,name=stale,proto3" json:"stale,omitempty"`
+	// Only another realm can evaluate a part of the lineage of that instance, and has not done so since the want.
+	Unconfirmed   bool               `protobuf:"varint,15,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	Progress      *OperationProgress `protobuf:"bytes,16,opt,name=progress,proto3" json:"progress,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Want) Reset() {
 	*x = Want{}
-	mi := &file_realmlogv1_build_proto_msgTypes[29]
+	mi := &file_realmlogv1_build_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2377,7 +2715,7 @@ func (x *Want) String() string {
 func (*Want) ProtoMessage() {}
 
 func (x *Want) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[29]
+	mi := &file_realmlogv1_build_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2390,7 +2728,7 @@ func (x *Want) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Want.ProtoReflect.Descriptor instead.
 func (*Want) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{29}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Want) GetId() string {
@@ -2484,6 +2822,27 @@ func (x *Want) GetEndedAt() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *Want) GetStale() bool {
+	if x != nil {
+		return x.Stale
+	}
+	return false
+}
+
+func (x *Want) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
+}
+
+func (x *Want) GetProgress() *OperationProgress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
 type WantList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Wants         []*Want                `protobuf:"bytes,1,rep,name=wants,proto3" json:"wants,omitempty"`
@@ -2494,7 +2853,7 @@ type WantList struct {
 
 func (x *WantList) Reset() {
 	*x = WantList{}
-	mi := &file_realmlogv1_build_proto_msgTypes[30]
+	mi := &file_realmlogv1_build_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2506,7 +2865,7 @@ func (x *WantList) String() string {
 func (*WantList) ProtoMessage() {}
 
 func (x *WantList) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[30]
+	mi := &file_realmlogv1_build_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2519,7 +2878,7 @@ func (x *WantList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WantList.ProtoReflect.Descriptor instead.
 func (*WantList) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{30}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *WantList) GetWants() []*Want {
@@ -2550,7 +2909,7 @@ type Blocker struct {
 
 func (x *Blocker) Reset() {
 	*x = Blocker{}
-	mi := &file_realmlogv1_build_proto_msgTypes[31]
+	mi := &file_realmlogv1_build_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2562,7 +2921,7 @@ func (x *Blocker) String() string {
 func (*Blocker) ProtoMessage() {}
 
 func (x *Blocker) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[31]
+	mi := &file_realmlogv1_build_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2575,7 +2934,7 @@ func (x *Blocker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blocker.ProtoReflect.Descriptor instead.
 func (*Blocker) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{31}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Blocker) GetKind() string {
@@ -2624,7 +2983,7 @@ type WantExplanation struct {
 
 func (x *WantExplanation) Reset() {
 	*x = WantExplanation{}
-	mi := &file_realmlogv1_build_proto_msgTypes[32]
+	mi := &file_realmlogv1_build_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2636,7 +2995,7 @@ func (x *WantExplanation) String() string {
 func (*WantExplanation) ProtoMessage() {}
 
 func (x *WantExplanation) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[32]
+	mi := &file_realmlogv1_build_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2649,7 +3008,7 @@ func (x *WantExplanation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WantExplanation.ProtoReflect.Descriptor instead.
 func (*WantExplanation) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{32}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *WantExplanation) GetWant() *Want {
@@ -2686,7 +3045,7 @@ type CreateBackfillRequest struct {
 
 func (x *CreateBackfillRequest) Reset() {
 	*x = CreateBackfillRequest{}
-	mi := &file_realmlogv1_build_proto_msgTypes[33]
+	mi := &file_realmlogv1_build_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2698,7 +3057,7 @@ func (x *CreateBackfillRequest) String() string {
 func (*CreateBackfillRequest) ProtoMessage() {}
 
 func (x *CreateBackfillRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[33]
+	mi := &file_realmlogv1_build_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2711,7 +3070,7 @@ func (x *CreateBackfillRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBackfillRequest.ProtoReflect.Descriptor instead.
 func (*CreateBackfillRequest) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{33}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CreateBackfillRequest) GetId() string {
@@ -2766,14 +3125,15 @@ type Backfill struct {
 	CreatedAt       *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
 	EndedAt         *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`
 	// Why the partitions' realm did not accept the backfill.
-	Message       string `protobuf:"bytes,14,opt,name=message,proto3" json:"message,omitempty"`
+	Message       string             `protobuf:"bytes,14,opt,name=message,proto3" json:"message,omitempty"`
+	Progress      *OperationProgress `protobuf:"bytes,15,opt,name=progress,proto3" json:"progress,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Backfill) Reset() {
 	*x = Backfill{}
-	mi := &file_realmlogv1_build_proto_msgTypes[34]
+	mi := &file_realmlogv1_build_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2785,7 +3145,7 @@ func (x *Backfill) String() string {
 func (*Backfill) ProtoMessage() {}
 
 func (x *Backfill) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[34]
+	mi := &file_realmlogv1_build_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2798,7 +3158,7 @@ func (x *Backfill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backfill.ProtoReflect.Descriptor instead.
 func (*Backfill) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{34}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Backfill) GetId() string {
@@ -2899,6 +3259,13 @@ func (x *Backfill) GetMessage() string {
 	return ""
 }
 
+func (x *Backfill) GetProgress() *OperationProgress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
 type BackfillList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Backfills     []*Backfill            `protobuf:"bytes,1,rep,name=backfills,proto3" json:"backfills,omitempty"`
@@ -2909,7 +3276,7 @@ type BackfillList struct {
 
 func (x *BackfillList) Reset() {
 	*x = BackfillList{}
-	mi := &file_realmlogv1_build_proto_msgTypes[35]
+	mi := &file_realmlogv1_build_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2921,7 +3288,7 @@ func (x *BackfillList) String() string {
 func (*BackfillList) ProtoMessage() {}
 
 func (x *BackfillList) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[35]
+	mi := &file_realmlogv1_build_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2934,7 +3301,7 @@ func (x *BackfillList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillList.ProtoReflect.Descriptor instead.
 func (*BackfillList) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{35}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *BackfillList) GetBackfills() []*Backfill {
@@ -2945,6 +3312,459 @@ func (x *BackfillList) GetBackfills() []*Backfill {
 }
 
 func (x *BackfillList) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
+}
+
+type OperationProgress struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	RealmCount     int64                  `protobuf:"varint,1,opt,name=realm_count,json=realmCount,proto3" json:"realm_count,omitempty"`
+	PendingCount   int64                  `protobuf:"varint,2,opt,name=pending_count,json=pendingCount,proto3" json:"pending_count,omitempty"`
+	RunningCount   int64                  `protobuf:"varint,3,opt,name=running_count,json=runningCount,proto3" json:"running_count,omitempty"`
+	SucceededCount int64                  `protobuf:"varint,4,opt,name=succeeded_count,json=succeededCount,proto3" json:"succeeded_count,omitempty"`
+	FailedCount    int64                  `protobuf:"varint,5,opt,name=failed_count,json=failedCount,proto3" json:"failed_count,omitempty"`
+	CanceledCount  int64                  `protobuf:"varint,6,opt,name=canceled_count,json=canceledCount,proto3" json:"canceled_count,omitempty"`
+	UnknownCount   int64                  `protobuf:"varint,7,opt,name=unknown_count,json=unknownCount,proto3" json:"unknown_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *OperationProgress) Reset() {
+	*x = OperationProgress{}
+	mi := &file_realmlogv1_build_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OperationProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OperationProgress) ProtoMessage() {}
+
+func (x *OperationProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_realmlogv1_build_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OperationProgress.ProtoReflect.Descriptor instead.
+func (*OperationProgress) Descriptor() ([]byte, []int) {
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *OperationProgress) GetRealmCount() int64 {
+	if x != nil {
+		return x.RealmCount
+	}
+	return 0
+}
+
+func (x *OperationProgress) GetPendingCount() int64 {
+	if x != nil {
+		return x.PendingCount
+	}
+	return 0
+}
+
+func (x *OperationProgress) GetRunningCount() int64 {
+	if x != nil {
+		return x.RunningCount
+	}
+	return 0
+}
+
+func (x *OperationProgress) GetSucceededCount() int64 {
+	if x != nil {
+		return x.SucceededCount
+	}
+	return 0
+}
+
+func (x *OperationProgress) GetFailedCount() int64 {
+	if x != nil {
+		return x.FailedCount
+	}
+	return 0
+}
+
+func (x *OperationProgress) GetCanceledCount() int64 {
+	if x != nil {
+		return x.CanceledCount
+	}
+	return 0
+}
+
+func (x *OperationProgress) GetUnknownCount() int64 {
+	if x != nil {
+		return x.UnknownCount
+	}
+	return 0
+}
+
+type Operation struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Id        string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Realm     string                 `protobuf:"bytes,2,opt,name=realm,proto3" json:"realm,omitempty"`
+	Kind      string                 `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
+	Partition string                 `protobuf:"bytes,4,opt,name=partition,proto3" json:"partition,omitempty"`
+	CreatedAt *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
+	// One of pending, running, succeeded, failed, canceled, unknown.
+	State         string                 `protobuf:"bytes,6,opt,name=state,proto3" json:"state,omitempty"`
+	Progress      *OperationProgress     `protobuf:"bytes,7,opt,name=progress,proto3" json:"progress,omitempty"`
+	EndedAt       *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`
+	Requests      []*OperationRequest    `protobuf:"bytes,9,rep,name=requests,proto3" json:"requests,omitempty"`
+	Next          string                 `protobuf:"bytes,10,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Operation) Reset() {
+	*x = Operation{}
+	mi := &file_realmlogv1_build_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Operation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Operation) ProtoMessage() {}
+
+func (x *Operation) ProtoReflect() protoreflect.Message {
+	mi := &file_realmlogv1_build_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Operation.ProtoReflect.Descriptor instead.
+func (*Operation) Descriptor() ([]byte, []int) {
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *Operation) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Operation) GetRealm() string {
+	if x != nil {
+		return x.Realm
+	}
+	return ""
+}
+
+func (x *Operation) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Operation) GetPartition() string {
+	if x != nil {
+		return x.Partition
+	}
+	return ""
+}
+
+func (x *Operation) GetCreatedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.CreatedAt
+	}
+	return nil
+}
+
+func (x *Operation) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *Operation) GetProgress() *OperationProgress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+func (x *Operation) GetEndedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.EndedAt
+	}
+	return nil
+}
+
+func (x *Operation) GetRequests() []*OperationRequest {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
+func (x *Operation) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
+}
+
+type OperationRequest struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Realm          string                 `protobuf:"bytes,1,opt,name=realm,proto3" json:"realm,omitempty"`
+	Id             string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	State          string                 `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
+	Message        string                 `protobuf:"bytes,4,opt,name=message,proto3" json:"message,omitempty"`
+	TotalCount     int64                  `protobuf:"varint,5,opt,name=total_count,json=totalCount,proto3" json:"total_count,omitempty"`
+	SatisfiedCount int64                  `protobuf:"varint,6,opt,name=satisfied_count,json=satisfiedCount,proto3" json:"satisfied_count,omitempty"`
+	FailedCount    int64                  `protobuf:"varint,7,opt,name=failed_count,json=failedCount,proto3" json:"failed_count,omitempty"`
+	ActiveCount    int64                  `protobuf:"varint,8,opt,name=active_count,json=activeCount,proto3" json:"active_count,omitempty"`
+	Stale          bool                   `protobuf:"varint,9,opt,name=stale,proto3" json:"stale,omitempty"`
+	Unconfirmed    bool                   `protobuf:"varint,10,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	EndedAt        *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *OperationRequest) Reset() {
+	*x = OperationRequest{}
+	mi := &file_realmlogv1_build_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OperationRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OperationRequest) ProtoMessage() {}
+
+func (x *OperationRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_realmlogv1_build_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OperationRequest.ProtoReflect.Descriptor instead.
+func (*OperationRequest) Descriptor() ([]byte, []int) {
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *OperationRequest) GetRealm() string {
+	if x != nil {
+		return x.Realm
+	}
+	return ""
+}
+
+func (x *OperationRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *OperationRequest) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *OperationRequest) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+func (x *OperationRequest) GetTotalCount() int64 {
+	if x != nil {
+		return x.TotalCount
+	}
+	return 0
+}
+
+func (x *OperationRequest) GetSatisfiedCount() int64 {
+	if x != nil {
+		return x.SatisfiedCount
+	}
+	return 0
+}
+
+func (x *OperationRequest) GetFailedCount() int64 {
+	if x != nil {
+		return x.FailedCount
+	}
+	return 0
+}
+
+func (x *OperationRequest) GetActiveCount() int64 {
+	if x != nil {
+		return x.ActiveCount
+	}
+	return 0
+}
+
+func (x *OperationRequest) GetStale() bool {
+	if x != nil {
+		return x.Stale
+	}
+	return false
+}
+
+func (x *OperationRequest) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
+}
+
+func (x *OperationRequest) GetEndedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.EndedAt
+	}
+	return nil
+}
+
+type GetOperationRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	State         string                 `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	After         string                 `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
+	Limit         int64                  `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetOperationRequest) Reset() {
+	*x = GetOperationRequest{}
+	mi := &file_realmlogv1_build_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetOperationRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetOperationRequest) ProtoMessage() {}
+
+func (x *GetOperationRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_realmlogv1_build_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetOperationRequest.ProtoReflect.Descriptor instead.
+func (*GetOperationRequest) Descriptor() ([]byte, []int) {
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *GetOperationRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *GetOperationRequest) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *GetOperationRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *GetOperationRequest) GetLimit() int64 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type OperationList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Operations    []*Operation           `protobuf:"bytes,1,rep,name=operations,proto3" json:"operations,omitempty"`
+	Next          string                 `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OperationList) Reset() {
+	*x = OperationList{}
+	mi := &file_realmlogv1_build_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OperationList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OperationList) ProtoMessage() {}
+
+func (x *OperationList) ProtoReflect() protoreflect.Message {
+	mi := &file_realmlogv1_build_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OperationList.ProtoReflect.Descriptor instead.
+func (*OperationList) Descriptor() ([]byte, []int) {
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *OperationList) GetOperations() []*Operation {
+	if x != nil {
+		return x.Operations
+	}
+	return nil
+}
+
+func (x *OperationList) GetNext() string {
 	if x != nil {
 		return x.Next
 	}
@@ -2970,7 +3790,7 @@ const file_realmlogv1_build_proto_rawDesc = "" +
 	"\x10partition_prefix\x18\x04 \x01(\tR\x0fpartitionPrefix\x12\x14\n" +
 	"\x05after\x18\x05 \x01(\tR\x05after\x12\x14\n" +
 	"\x05limit\x18\x06 \x01(\x03R\x05limit\x12\x16\n" +
-	"\x06source\x18\a \x01(\tR\x06source\"\xa2\x06\n" +
+	"\x06source\x18\a \x01(\tR\x06source\"\xe6\x06\n" +
 	"\x03Job\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12\x18\n" +
@@ -2991,10 +3811,18 @@ const file_realmlogv1_build_proto_rawDesc = "" +
 	"\asources\x18\x12 \x03(\v2\x16.realmlog.v1.JobSourceR\asources\x12>\n" +
 	"\rrebuild_delay\x18\x13 \x01(\v2\x19.google.protobuf.DurationR\frebuildDelay\x12'\n" +
 	"\x0foptional_inputs\x18\x14 \x03(\tR\x0eoptionalInputs\x12@\n" +
-	"\x0eoptional_after\x18\x15 \x01(\v2\x19.google.protobuf.DurationR\roptionalAfter\x1a6\n" +
+	"\x0eoptional_after\x18\x15 \x01(\v2\x19.google.protobuf.DurationR\roptionalAfter\x12(\n" +
+	"\x04time\x18\x18 \x01(\v2\x14.realmlog.v1.JobTimeR\x04time\x12\x18\n" +
+	"\asecrets\x18\x19 \x03(\tR\asecrets\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"m\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x7f\n" +
+	"\aJobTime\x12\x1a\n" +
+	"\bvariable\x18\x01 \x01(\tR\bvariable\x12\x16\n" +
+	"\x06format\x18\x02 \x01(\tR\x06format\x12\x16\n" +
+	"\x06period\x18\x03 \x01(\tR\x06period\x12\x14\n" +
+	"\x05start\x18\x04 \x01(\tR\x05start\x12\x12\n" +
+	"\x04zone\x18\x05 \x01(\tR\x04zone\"m\n" +
 	"\tJobSource\x12#\n" +
 	"\rstream_prefix\x18\x01 \x01(\tR\fstreamPrefix\x12\x1d\n" +
 	"\n" +
@@ -3006,7 +3834,7 @@ const file_realmlogv1_build_proto_rawDesc = "" +
 	"\tpartition\x18\x03 \x01(\tR\tpartition\x121\n" +
 	"\x06offset\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x06offset\x12\x19\n" +
 	"\bcatch_up\x18\x05 \x01(\x03R\acatchUp\x12+\n" +
-	"\x03ttl\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\"\xcb\a\n" +
+	"\x03ttl\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\"\xbe\t\n" +
 	"\aJobInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12\x18\n" +
@@ -3032,17 +3860,33 @@ const file_realmlogv1_build_proto_rawDesc = "" +
 	"\x0foptional_inputs\x18\x14 \x03(\tR\x0eoptionalInputs\x12@\n" +
 	"\x0eoptional_after\x18\x15 \x01(\v2\x19.google.protobuf.DurationR\roptionalAfter\x12!\n" +
 	"\fcode_version\x18\x16 \x01(\tR\vcodeVersion\x12+\n" +
-	"\x11rebuild_requested\x18\x17 \x01(\bR\x10rebuildRequested\x1a6\n" +
+	"\x11rebuild_requested\x18\x17 \x01(\bR\x10rebuildRequested\x12(\n" +
+	"\x04time\x18\x18 \x01(\v2\x14.realmlog.v1.JobTimeR\x04time\x12\x18\n" +
+	"\asecrets\x18\x19 \x03(\tR\asecrets\x12,\n" +
+	"\x12invalid_time_count\x18\x1a \x01(\x03R\x10invalidTimeCount\x12*\n" +
+	"\x11last_invalid_time\x18\x1b \x01(\tR\x0flastInvalidTime\x12#\n" +
+	"\rcanary_realms\x18\x1c \x03(\tR\fcanaryRealms\x12.\n" +
+	"\x06canary\x18\x1d \x01(\v2\x16.realmlog.v1.JobCanaryR\x06canary\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"G\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x81\x01\n" +
+	"\tJobCanary\x12\x16\n" +
+	"\x06realms\x18\x01 \x03(\tR\x06realms\x12!\n" +
+	"\fcode_version\x18\x02 \x01(\tR\vcodeVersion\x129\n" +
+	"\n" +
+	"updated_at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\tupdatedAt\"G\n" +
 	"\aJobList\x12(\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x14.realmlog.v1.JobInfoR\x04jobs\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next\"e\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"\x8a\x01\n" +
 	"\x10ApplyJobsRequest\x12$\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x10.realmlog.v1.JobR\x04jobs\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x12\n" +
-	"\x04code\x18\x03 \x01(\fR\x04code\" \n" +
+	"\x04code\x18\x03 \x01(\fR\x04code\x12#\n" +
+	"\rcanary_realms\x18\x04 \x03(\tR\fcanaryRealms\"Q\n" +
+	"\x12RollBackJobRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x17\n" +
+	"\adry_run\x18\x03 \x01(\bR\x06dryRun\" \n" +
 	"\n" +
 	"JobRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"?\n" +
@@ -3065,7 +3909,7 @@ const file_realmlogv1_build_proto_rawDesc = "" +
 	"\boutdated\x18\a \x01(\tR\boutdated\"M\n" +
 	"\x10PartitionRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x1b\n" +
-	"\tlast_good\x18\x02 \x01(\bR\blastGood\"\xc9\x03\n" +
+	"\tlast_good\x18\x02 \x01(\bR\blastGood\"\xeb\x03\n" +
 	"\tPartition\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x10\n" +
@@ -3080,7 +3924,8 @@ const file_realmlogv1_build_proto_rawDesc = "" +
 	"\x13consumers_truncated\x18\n" +
 	" \x01(\bR\x12consumersTruncated\x12!\n" +
 	"\fcode_version\x18\v \x01(\tR\vcodeVersion\x12%\n" +
-	"\x0eomitted_inputs\x18\f \x03(\tR\romittedInputs\"[\n" +
+	"\x0eomitted_inputs\x18\f \x03(\tR\romittedInputs\x12 \n" +
+	"\vunconfirmed\x18\r \x01(\bR\vunconfirmed\"[\n" +
 	"\rPartitionList\x126\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\v2\x16.realmlog.v1.PartitionR\n" +
@@ -3092,7 +3937,7 @@ const file_realmlogv1_build_proto_rawDesc = "" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x1d\n" +
 	"\n" +
 	"no_rebuild\x18\x04 \x01(\bR\tnoRebuild\x12\x17\n" +
-	"\adry_run\x18\x05 \x01(\bR\x06dryRun\"\xcc\x02\n" +
+	"\adry_run\x18\x05 \x01(\bR\x06dryRun\"\x88\x03\n" +
 	"\x05Taint\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05realm\x18\x02 \x01(\tR\x05realm\x12\x1c\n" +
@@ -3107,10 +3952,11 @@ const file_realmlogv1_build_proto_rawDesc = "" +
 	"created_at\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\tcreatedAt\x121\n" +
 	"\x14partitions_truncated\x18\t \x01(\bR\x13partitionsTruncated\x12\x18\n" +
 	"\amessage\x18\n" +
-	" \x01(\tR\amessage\"K\n" +
+	" \x01(\tR\amessage\x12:\n" +
+	"\bprogress\x18\v \x01(\v2\x1e.realmlog.v1.OperationProgressR\bprogress\"K\n" +
 	"\tTaintList\x12*\n" +
 	"\x06taints\x18\x01 \x03(\v2\x12.realmlog.v1.TaintR\x06taints\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next\"\xcb\x05\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"\xe5\x06\n" +
 	"\x03Run\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05realm\x18\x02 \x01(\tR\x05realm\x12\x1c\n" +
@@ -3134,7 +3980,11 @@ const file_realmlogv1_build_proto_rawDesc = "" +
 	"started_at\x18\x11 \x01(\v2\x1a.google.protobuf.TimestampR\tstartedAt\x12F\n" +
 	"\x11last_heartbeat_at\x18\x12 \x01(\v2\x1a.google.protobuf.TimestampR\x0flastHeartbeatAt\x125\n" +
 	"\bended_at\x18\x13 \x01(\v2\x1a.google.protobuf.TimestampR\aendedAt\x12,\n" +
-	"\x12want_ids_truncated\x18\x14 \x01(\bR\x10wantIdsTruncated\"C\n" +
+	"\x12want_ids_truncated\x18\x14 \x01(\bR\x10wantIdsTruncated\x12)\n" +
+	"\x10pending_delivery\x18\x15 \x01(\bR\x0fpendingDelivery\x12\x18\n" +
+	"\arefusal\x18\x16 \x01(\tR\arefusal\x12!\n" +
+	"\fcode_version\x18\x17 \x01(\tR\vcodeVersion\x120\n" +
+	"\asources\x18\x18 \x03(\v2\x16.realmlog.v1.JobSourceR\asources\"C\n" +
 	"\aRunList\x12$\n" +
 	"\x04runs\x18\x01 \x03(\v2\x10.realmlog.v1.RunR\x04runs\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\"H\n" +
@@ -3145,7 +3995,7 @@ const file_realmlogv1_build_proto_rawDesc = "" +
 	"\aRunLogs\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x03R\x04next\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\bR\x03end\"\xa2\x02\n" +
+	"\x03end\x18\x03 \x01(\bR\x03end\"\xe7\x02\n" +
 	"\x06Worker\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05realm\x18\x02 \x01(\tR\x05realm\x12\x14\n" +
@@ -3154,7 +4004,10 @@ const file_realmlogv1_build_proto_rawDesc = "" +
 	"\x06labels\x18\x05 \x03(\tR\x06labels\x12?\n" +
 	"\rregistered_at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\fregisteredAt\x12)\n" +
 	"\x0elive_run_count\x18\a \x01(\x03H\x00R\fliveRunCount\x88\x01\x01\x12+\n" +
-	"\x11quarantine_reason\x18\b \x01(\tR\x10quarantineReasonB\x11\n" +
+	"\x11quarantine_reason\x18\b \x01(\tR\x10quarantineReason\x12)\n" +
+	"\x10pending_delivery\x18\t \x01(\bR\x0fpendingDelivery\x12\x18\n" +
+	"\arefusal\x18\n" +
+	" \x01(\tR\arefusalB\x11\n" +
 	"\x0f_live_run_count\"O\n" +
 	"\n" +
 	"WorkerList\x12-\n" +
@@ -3171,7 +4024,7 @@ const file_realmlogv1_build_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12\x1a\n" +
 	"\bpriority\x18\x03 \x01(\x03R\bpriority\x12+\n" +
-	"\x03ttl\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\"\xc8\x03\n" +
+	"\x03ttl\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\"\xbc\x04\n" +
 	"\x04Want\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05realm\x18\x02 \x01(\tR\x05realm\x12\x1c\n" +
@@ -3188,7 +4041,10 @@ const file_realmlogv1_build_proto_rawDesc = "" +
 	"created_at\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\tcreatedAt\x129\n" +
 	"\n" +
 	"expires_at\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x125\n" +
-	"\bended_at\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\aendedAt\"G\n" +
+	"\bended_at\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\aendedAt\x12\x14\n" +
+	"\x05stale\x18\x0e \x01(\bR\x05stale\x12 \n" +
+	"\vunconfirmed\x18\x0f \x01(\bR\vunconfirmed\x12:\n" +
+	"\bprogress\x18\x10 \x01(\v2\x1e.realmlog.v1.OperationProgressR\bprogress\"G\n" +
 	"\bWantList\x12'\n" +
 	"\x05wants\x18\x01 \x03(\v2\x11.realmlog.v1.WantR\x05wants\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\"\x82\x01\n" +
@@ -3208,7 +4064,7 @@ const file_realmlogv1_build_proto_rawDesc = "" +
 	"\bpriority\x18\x03 \x01(\x03R\bpriority\x12\x1d\n" +
 	"\n" +
 	"max_active\x18\x04 \x01(\x03R\tmaxActive\x12\x17\n" +
-	"\adry_run\x18\x05 \x01(\bR\x06dryRun\"\xfb\x03\n" +
+	"\adry_run\x18\x05 \x01(\bR\x06dryRun\"\xb7\x04\n" +
 	"\bBackfill\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05realm\x18\x02 \x01(\tR\x05realm\x12\x1c\n" +
@@ -3226,15 +4082,63 @@ const file_realmlogv1_build_proto_rawDesc = "" +
 	"\n" +
 	"created_at\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\tcreatedAt\x125\n" +
 	"\bended_at\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\aendedAt\x12\x18\n" +
-	"\amessage\x18\x0e \x01(\tR\amessage\"W\n" +
+	"\amessage\x18\x0e \x01(\tR\amessage\x12:\n" +
+	"\bprogress\x18\x0f \x01(\v2\x1e.realmlog.v1.OperationProgressR\bprogress\"W\n" +
 	"\fBackfillList\x123\n" +
 	"\tbackfills\x18\x01 \x03(\v2\x15.realmlog.v1.BackfillR\tbackfills\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next2\xff\r\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"\x96\x02\n" +
+	"\x11OperationProgress\x12\x1f\n" +
+	"\vrealm_count\x18\x01 \x01(\x03R\n" +
+	"realmCount\x12#\n" +
+	"\rpending_count\x18\x02 \x01(\x03R\fpendingCount\x12#\n" +
+	"\rrunning_count\x18\x03 \x01(\x03R\frunningCount\x12'\n" +
+	"\x0fsucceeded_count\x18\x04 \x01(\x03R\x0esucceededCount\x12!\n" +
+	"\ffailed_count\x18\x05 \x01(\x03R\vfailedCount\x12%\n" +
+	"\x0ecanceled_count\x18\x06 \x01(\x03R\rcanceledCount\x12#\n" +
+	"\runknown_count\x18\a \x01(\x03R\funknownCount\"\xf6\x02\n" +
+	"\tOperation\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
+	"\x05realm\x18\x02 \x01(\tR\x05realm\x12\x12\n" +
+	"\x04kind\x18\x03 \x01(\tR\x04kind\x12\x1c\n" +
+	"\tpartition\x18\x04 \x01(\tR\tpartition\x129\n" +
+	"\n" +
+	"created_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\tcreatedAt\x12\x14\n" +
+	"\x05state\x18\x06 \x01(\tR\x05state\x12:\n" +
+	"\bprogress\x18\a \x01(\v2\x1e.realmlog.v1.OperationProgressR\bprogress\x125\n" +
+	"\bended_at\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\aendedAt\x129\n" +
+	"\brequests\x18\t \x03(\v2\x1d.realmlog.v1.OperationRequestR\brequests\x12\x12\n" +
+	"\x04next\x18\n" +
+	" \x01(\tR\x04next\"\xe7\x02\n" +
+	"\x10OperationRequest\x12\x14\n" +
+	"\x05realm\x18\x01 \x01(\tR\x05realm\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x14\n" +
+	"\x05state\x18\x03 \x01(\tR\x05state\x12\x18\n" +
+	"\amessage\x18\x04 \x01(\tR\amessage\x12\x1f\n" +
+	"\vtotal_count\x18\x05 \x01(\x03R\n" +
+	"totalCount\x12'\n" +
+	"\x0fsatisfied_count\x18\x06 \x01(\x03R\x0esatisfiedCount\x12!\n" +
+	"\ffailed_count\x18\a \x01(\x03R\vfailedCount\x12!\n" +
+	"\factive_count\x18\b \x01(\x03R\vactiveCount\x12\x14\n" +
+	"\x05stale\x18\t \x01(\bR\x05stale\x12 \n" +
+	"\vunconfirmed\x18\n" +
+	" \x01(\bR\vunconfirmed\x125\n" +
+	"\bended_at\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\aendedAt\"g\n" +
+	"\x13GetOperationRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
+	"\x05state\x18\x02 \x01(\tR\x05state\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\tR\x05after\x12\x14\n" +
+	"\x05limit\x18\x04 \x01(\x03R\x05limit\"[\n" +
+	"\rOperationList\x126\n" +
+	"\n" +
+	"operations\x18\x01 \x03(\v2\x16.realmlog.v1.OperationR\n" +
+	"operations\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next2\xdc\x0f\n" +
 	"\x06Builds\x12@\n" +
 	"\tApplyJobs\x12\x1d.realmlog.v1.ApplyJobsRequest\x1a\x14.realmlog.v1.JobList\x12:\n" +
 	"\tDeleteJob\x12\x17.realmlog.v1.JobRequest\x1a\x14.realmlog.v1.JobInfo\x12;\n" +
 	"\n" +
-	"RebuildJob\x12\x17.realmlog.v1.JobRequest\x1a\x14.realmlog.v1.JobInfo\x127\n" +
+	"RebuildJob\x12\x17.realmlog.v1.JobRequest\x1a\x14.realmlog.v1.JobInfo\x12D\n" +
+	"\vRollBackJob\x12\x1f.realmlog.v1.RollBackJobRequest\x1a\x14.realmlog.v1.JobInfo\x127\n" +
 	"\x06GetJob\x12\x17.realmlog.v1.JobRequest\x1a\x14.realmlog.v1.JobInfo\x12?\n" +
 	"\bListJobs\x12\x1d.realmlog.v1.BuildListRequest\x1a\x14.realmlog.v1.JobList\x12?\n" +
 	"\n" +
@@ -3259,7 +4163,9 @@ const file_realmlogv1_build_proto_rawDesc = "" +
 	"\x0eCreateBackfill\x12\".realmlog.v1.CreateBackfillRequest\x1a\x15.realmlog.v1.Backfill\x12=\n" +
 	"\vGetBackfill\x12\x17.realmlog.v1.GetRequest\x1a\x15.realmlog.v1.Backfill\x12C\n" +
 	"\x0eCancelBackfill\x12\x1a.realmlog.v1.CancelRequest\x1a\x15.realmlog.v1.Backfill\x12I\n" +
-	"\rListBackfills\x12\x1d.realmlog.v1.BuildListRequest\x1a\x19.realmlog.v1.BackfillList\x12E\n" +
+	"\rListBackfills\x12\x1d.realmlog.v1.BuildListRequest\x1a\x19.realmlog.v1.BackfillList\x12H\n" +
+	"\fGetOperation\x12 .realmlog.v1.GetOperationRequest\x1a\x16.realmlog.v1.Operation\x12K\n" +
+	"\x0eListOperations\x12\x1d.realmlog.v1.BuildListRequest\x1a\x1a.realmlog.v1.OperationList\x12E\n" +
 	"\vListWorkers\x12\x1d.realmlog.v1.BuildListRequest\x1a\x17.realmlog.v1.WorkerList\x12C\n" +
 	"\vDrainWorker\x12\x1f.realmlog.v1.DrainWorkerRequest\x1a\x13.realmlog.v1.Worker\x12J\n" +
 	"\vRenewWorker\x12\x1f.realmlog.v1.RenewWorkerRequest\x1a\x1a.realmlog.v1.WorkerRenewalB,Z*github.com/kolvana/realmlog/api/realmlogv1b\x06proto3"
@@ -3276,155 +4182,183 @@ func file_realmlogv1_build_proto_rawDescGZIP() []byte {
 	return file_realmlogv1_build_proto_rawDescData
 }
 
-var file_realmlogv1_build_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_realmlogv1_build_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_realmlogv1_build_proto_goTypes = []any{
 	(*GetRequest)(nil),            // 0: realmlog.v1.GetRequest
 	(*CancelRequest)(nil),         // 1: realmlog.v1.CancelRequest
 	(*BuildListRequest)(nil),      // 2: realmlog.v1.BuildListRequest
 	(*Job)(nil),                   // 3: realmlog.v1.Job
-	(*JobSource)(nil),             // 4: realmlog.v1.JobSource
-	(*Schedule)(nil),              // 5: realmlog.v1.Schedule
-	(*JobInfo)(nil),               // 6: realmlog.v1.JobInfo
-	(*JobList)(nil),               // 7: realmlog.v1.JobList
-	(*ApplyJobsRequest)(nil),      // 8: realmlog.v1.ApplyJobsRequest
-	(*JobRequest)(nil),            // 9: realmlog.v1.JobRequest
-	(*Instance)(nil),              // 10: realmlog.v1.Instance
-	(*Output)(nil),                // 11: realmlog.v1.Output
-	(*OutputContent)(nil),         // 12: realmlog.v1.OutputContent
-	(*PartitionRequest)(nil),      // 13: realmlog.v1.PartitionRequest
-	(*Partition)(nil),             // 14: realmlog.v1.Partition
-	(*PartitionList)(nil),         // 15: realmlog.v1.PartitionList
-	(*CreateTaintRequest)(nil),    // 16: realmlog.v1.CreateTaintRequest
-	(*Taint)(nil),                 // 17: realmlog.v1.Taint
-	(*TaintList)(nil),             // 18: realmlog.v1.TaintList
-	(*Run)(nil),                   // 19: realmlog.v1.Run
-	(*RunList)(nil),               // 20: realmlog.v1.RunList
-	(*RunLogsRequest)(nil),        // 21: realmlog.v1.RunLogsRequest
-	(*RunLogs)(nil),               // 22: realmlog.v1.RunLogs
-	(*Worker)(nil),                // 23: realmlog.v1.Worker
-	(*WorkerList)(nil),            // 24: realmlog.v1.WorkerList
-	(*DrainWorkerRequest)(nil),    // 25: realmlog.v1.DrainWorkerRequest
-	(*RenewWorkerRequest)(nil),    // 26: realmlog.v1.RenewWorkerRequest
-	(*WorkerRenewal)(nil),         // 27: realmlog.v1.WorkerRenewal
-	(*CreateWantRequest)(nil),     // 28: realmlog.v1.CreateWantRequest
-	(*Want)(nil),                  // 29: realmlog.v1.Want
-	(*WantList)(nil),              // 30: realmlog.v1.WantList
-	(*Blocker)(nil),               // 31: realmlog.v1.Blocker
-	(*WantExplanation)(nil),       // 32: realmlog.v1.WantExplanation
-	(*CreateBackfillRequest)(nil), // 33: realmlog.v1.CreateBackfillRequest
-	(*Backfill)(nil),              // 34: realmlog.v1.Backfill
-	(*BackfillList)(nil),          // 35: realmlog.v1.BackfillList
-	nil,                           // 36: realmlog.v1.Job.EnvEntry
-	nil,                           // 37: realmlog.v1.JobInfo.EnvEntry
-	(*durationpb.Duration)(nil),   // 38: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 39: google.protobuf.Timestamp
+	(*JobTime)(nil),               // 4: realmlog.v1.JobTime
+	(*JobSource)(nil),             // 5: realmlog.v1.JobSource
+	(*Schedule)(nil),              // 6: realmlog.v1.Schedule
+	(*JobInfo)(nil),               // 7: realmlog.v1.JobInfo
+	(*JobCanary)(nil),             // 8: realmlog.v1.JobCanary
+	(*JobList)(nil),               // 9: realmlog.v1.JobList
+	(*ApplyJobsRequest)(nil),      // 10: realmlog.v1.ApplyJobsRequest
+	(*RollBackJobRequest)(nil),    // 11: realmlog.v1.RollBackJobRequest
+	(*JobRequest)(nil),            // 12: realmlog.v1.JobRequest
+	(*Instance)(nil),              // 13: realmlog.v1.Instance
+	(*Output)(nil),                // 14: realmlog.v1.Output
+	(*OutputContent)(nil),         // 15: realmlog.v1.OutputContent
+	(*PartitionRequest)(nil),      // 16: realmlog.v1.PartitionRequest
+	(*Partition)(nil),             // 17: realmlog.v1.Partition
+	(*PartitionList)(nil),         // 18: realmlog.v1.PartitionList
+	(*CreateTaintRequest)(nil),    // 19: realmlog.v1.CreateTaintRequest
+	(*Taint)(nil),                 // 20: realmlog.v1.Taint
+	(*TaintList)(nil),             // 21: realmlog.v1.TaintList
+	(*Run)(nil),                   // 22: realmlog.v1.Run
+	(*RunList)(nil),               // 23: realmlog.v1.RunList
+	(*RunLogsRequest)(nil),        // 24: realmlog.v1.RunLogsRequest
+	(*RunLogs)(nil),               // 25: realmlog.v1.RunLogs
+	(*Worker)(nil),                // 26: realmlog.v1.Worker
+	(*WorkerList)(nil),            // 27: realmlog.v1.WorkerList
+	(*DrainWorkerRequest)(nil),    // 28: realmlog.v1.DrainWorkerRequest
+	(*RenewWorkerRequest)(nil),    // 29: realmlog.v1.RenewWorkerRequest
+	(*WorkerRenewal)(nil),         // 30: realmlog.v1.WorkerRenewal
+	(*CreateWantRequest)(nil),     // 31: realmlog.v1.CreateWantRequest
+	(*Want)(nil),                  // 32: realmlog.v1.Want
+	(*WantList)(nil),              // 33: realmlog.v1.WantList
+	(*Blocker)(nil),               // 34: realmlog.v1.Blocker
+	(*WantExplanation)(nil),       // 35: realmlog.v1.WantExplanation
+	(*CreateBackfillRequest)(nil), // 36: realmlog.v1.CreateBackfillRequest
+	(*Backfill)(nil),              // 37: realmlog.v1.Backfill
+	(*BackfillList)(nil),          // 38: realmlog.v1.BackfillList
+	(*OperationProgress)(nil),     // 39: realmlog.v1.OperationProgress
+	(*Operation)(nil),             // 40: realmlog.v1.Operation
+	(*OperationRequest)(nil),      // 41: realmlog.v1.OperationRequest
+	(*GetOperationRequest)(nil),   // 42: realmlog.v1.GetOperationRequest
+	(*OperationList)(nil),         // 43: realmlog.v1.OperationList
+	nil,                           // 44: realmlog.v1.Job.EnvEntry
+	nil,                           // 45: realmlog.v1.JobInfo.EnvEntry
+	(*durationpb.Duration)(nil),   // 46: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 47: google.protobuf.Timestamp
 }
 var file_realmlogv1_build_proto_depIdxs = []int32{
-	38, // 0: realmlog.v1.Job.timeout:type_name -> google.protobuf.Duration
-	38, // 1: realmlog.v1.Job.retry_backoff:type_name -> google.protobuf.Duration
-	36, // 2: realmlog.v1.Job.env:type_name -> realmlog.v1.Job.EnvEntry
-	5,  // 3: realmlog.v1.Job.schedule:type_name -> realmlog.v1.Schedule
-	4,  // 4: realmlog.v1.Job.sources:type_name -> realmlog.v1.JobSource
-	38, // 5: realmlog.v1.Job.rebuild_delay:type_name -> google.protobuf.Duration
-	38, // 6: realmlog.v1.Job.optional_after:type_name -> google.protobuf.Duration
-	38, // 7: realmlog.v1.Schedule.offset:type_name -> google.protobuf.Duration
-	38, // 8: realmlog.v1.Schedule.ttl:type_name -> google.protobuf.Duration
-	38, // 9: realmlog.v1.JobInfo.timeout:type_name -> google.protobuf.Duration
-	38, // 10: realmlog.v1.JobInfo.retry_backoff:type_name -> google.protobuf.Duration
-	37, // 11: realmlog.v1.JobInfo.env:type_name -> realmlog.v1.JobInfo.EnvEntry
-	5,  // 12: realmlog.v1.JobInfo.schedule:type_name -> realmlog.v1.Schedule
-	39, // 13: realmlog.v1.JobInfo.updated_at:type_name -> google.protobuf.Timestamp
-	4,  // 14: realmlog.v1.JobInfo.sources:type_name -> realmlog.v1.JobSource
-	38, // 15: realmlog.v1.JobInfo.rebuild_delay:type_name -> google.protobuf.Duration
-	38, // 16: realmlog.v1.JobInfo.optional_after:type_name -> google.protobuf.Duration
-	6,  // 17: realmlog.v1.JobList.jobs:type_name -> realmlog.v1.JobInfo
-	3,  // 18: realmlog.v1.ApplyJobsRequest.jobs:type_name -> realmlog.v1.Job
-	11, // 19: realmlog.v1.Partition.output:type_name -> realmlog.v1.Output
-	39, // 20: realmlog.v1.Partition.updated_at:type_name -> google.protobuf.Timestamp
-	10, // 21: realmlog.v1.Partition.inputs:type_name -> realmlog.v1.Instance
-	10, // 22: realmlog.v1.Partition.consumers:type_name -> realmlog.v1.Instance
-	14, // 23: realmlog.v1.PartitionList.partitions:type_name -> realmlog.v1.Partition
-	39, // 24: realmlog.v1.Taint.created_at:type_name -> google.protobuf.Timestamp
-	17, // 25: realmlog.v1.TaintList.taints:type_name -> realmlog.v1.Taint
-	10, // 26: realmlog.v1.Run.inputs:type_name -> realmlog.v1.Instance
-	11, // 27: realmlog.v1.Run.output:type_name -> realmlog.v1.Output
-	39, // 28: realmlog.v1.Run.scheduled_at:type_name -> google.protobuf.Timestamp
-	39, // 29: realmlog.v1.Run.started_at:type_name -> google.protobuf.Timestamp
-	39, // 30: realmlog.v1.Run.last_heartbeat_at:type_name -> google.protobuf.Timestamp
-	39, // 31: realmlog.v1.Run.ended_at:type_name -> google.protobuf.Timestamp
-	19, // 32: realmlog.v1.RunList.runs:type_name -> realmlog.v1.Run
-	39, // 33: realmlog.v1.Worker.registered_at:type_name -> google.protobuf.Timestamp
-	23, // 34: realmlog.v1.WorkerList.workers:type_name -> realmlog.v1.Worker
-	38, // 35: realmlog.v1.WorkerRenewal.interval:type_name -> google.protobuf.Duration
-	38, // 36: realmlog.v1.CreateWantRequest.ttl:type_name -> google.protobuf.Duration
-	39, // 37: realmlog.v1.Want.created_at:type_name -> google.protobuf.Timestamp
-	39, // 38: realmlog.v1.Want.expires_at:type_name -> google.protobuf.Timestamp
-	39, // 39: realmlog.v1.Want.ended_at:type_name -> google.protobuf.Timestamp
-	29, // 40: realmlog.v1.WantList.wants:type_name -> realmlog.v1.Want
-	29, // 41: realmlog.v1.WantExplanation.want:type_name -> realmlog.v1.Want
-	31, // 42: realmlog.v1.WantExplanation.blockers:type_name -> realmlog.v1.Blocker
-	39, // 43: realmlog.v1.Backfill.created_at:type_name -> google.protobuf.Timestamp
-	39, // 44: realmlog.v1.Backfill.ended_at:type_name -> google.protobuf.Timestamp
-	34, // 45: realmlog.v1.BackfillList.backfills:type_name -> realmlog.v1.Backfill
-	8,  // 46: realmlog.v1.Builds.ApplyJobs:input_type -> realmlog.v1.ApplyJobsRequest
-	9,  // 47: realmlog.v1.Builds.DeleteJob:input_type -> realmlog.v1.JobRequest
-	9,  // 48: realmlog.v1.Builds.RebuildJob:input_type -> realmlog.v1.JobRequest
-	9,  // 49: realmlog.v1.Builds.GetJob:input_type -> realmlog.v1.JobRequest
-	2,  // 50: realmlog.v1.Builds.ListJobs:input_type -> realmlog.v1.BuildListRequest
-	28, // 51: realmlog.v1.Builds.CreateWant:input_type -> realmlog.v1.CreateWantRequest
-	0,  // 52: realmlog.v1.Builds.GetWant:input_type -> realmlog.v1.GetRequest
-	1,  // 53: realmlog.v1.Builds.CancelWant:input_type -> realmlog.v1.CancelRequest
-	0,  // 54: realmlog.v1.Builds.ExplainWant:input_type -> realmlog.v1.GetRequest
-	2,  // 55: realmlog.v1.Builds.ListWants:input_type -> realmlog.v1.BuildListRequest
-	0,  // 56: realmlog.v1.Builds.GetRun:input_type -> realmlog.v1.GetRequest
-	21, // 57: realmlog.v1.Builds.GetRunLogs:input_type -> realmlog.v1.RunLogsRequest
-	1,  // 58: realmlog.v1.Builds.CancelRun:input_type -> realmlog.v1.CancelRequest
-	2,  // 59: realmlog.v1.Builds.ListRuns:input_type -> realmlog.v1.BuildListRequest
-	13, // 60: realmlog.v1.Builds.GetPartition:input_type -> realmlog.v1.PartitionRequest
-	2,  // 61: realmlog.v1.Builds.ListPartitions:input_type -> realmlog.v1.BuildListRequest
-	13, // 62: realmlog.v1.Builds.GetOutput:input_type -> realmlog.v1.PartitionRequest
-	16, // 63: realmlog.v1.Builds.CreateTaint:input_type -> realmlog.v1.CreateTaintRequest
-	0,  // 64: realmlog.v1.Builds.GetTaint:input_type -> realmlog.v1.GetRequest
-	2,  // 65: realmlog.v1.Builds.ListTaints:input_type -> realmlog.v1.BuildListRequest
-	33, // 66: realmlog.v1.Builds.CreateBackfill:input_type -> realmlog.v1.CreateBackfillRequest
-	0,  // 67: realmlog.v1.Builds.GetBackfill:input_type -> realmlog.v1.GetRequest
-	1,  // 68: realmlog.v1.Builds.CancelBackfill:input_type -> realmlog.v1.CancelRequest
-	2,  // 69: realmlog.v1.Builds.ListBackfills:input_type -> realmlog.v1.BuildListRequest
-	2,  // 70: realmlog.v1.Builds.ListWorkers:input_type -> realmlog.v1.BuildListRequest
-	25, // 71: realmlog.v1.Builds.DrainWorker:input_type -> realmlog.v1.DrainWorkerRequest
-	26, // 72: realmlog.v1.Builds.RenewWorker:input_type -> realmlog.v1.RenewWorkerRequest
-	7,  // 73: realmlog.v1.Builds.ApplyJobs:output_type -> realmlog.v1.JobList
-	6,  // 74: realmlog.v1.Builds.DeleteJob:output_type -> realmlog.v1.JobInfo
-	6,  // 75: realmlog.v1.Builds.RebuildJob:output_type -> realmlog.v1.JobInfo
-	6,  // 76: realmlog.v1.Builds.GetJob:output_type -> realmlog.v1.JobInfo
-	7,  // 77: realmlog.v1.Builds.ListJobs:output_type -> realmlog.v1.JobList
-	29, // 78: realmlog.v1.Builds.CreateWant:output_type -> realmlog.v1.Want
-	29, // 79: realmlog.v1.Builds.GetWant:output_type -> realmlog.v1.Want
-	29, // 80: realmlog.v1.Builds.CancelWant:output_type -> realmlog.v1.Want
-	32, // 81: realmlog.v1.Builds.ExplainWant:output_type -> realmlog.v1.WantExplanation
-	30, // 82: realmlog.v1.Builds.ListWants:output_type -> realmlog.v1.WantList
-	19, // 83: realmlog.v1.Builds.GetRun:output_type -> realmlog.v1.Run
-	22, // 84: realmlog.v1.Builds.GetRunLogs:output_type -> realmlog.v1.RunLogs
-	19, // 85: realmlog.v1.Builds.CancelRun:output_type -> realmlog.v1.Run
-	20, // 86: realmlog.v1.Builds.ListRuns:output_type -> realmlog.v1.RunList
-	14, // 87: realmlog.v1.Builds.GetPartition:output_type -> realmlog.v1.Partition
-	15, // 88: realmlog.v1.Builds.ListPartitions:output_type -> realmlog.v1.PartitionList
-	12, // 89: realmlog.v1.Builds.GetOutput:output_type -> realmlog.v1.OutputContent
-	17, // 90: realmlog.v1.Builds.CreateTaint:output_type -> realmlog.v1.Taint
-	17, // 91: realmlog.v1.Builds.GetTaint:output_type -> realmlog.v1.Taint
-	18, // 92: realmlog.v1.Builds.ListTaints:output_type -> realmlog.v1.TaintList
-	34, // 93: realmlog.v1.Builds.CreateBackfill:output_type -> realmlog.v1.Backfill
-	34, // 94: realmlog.v1.Builds.GetBackfill:output_type -> realmlog.v1.Backfill
-	34, // 95: realmlog.v1.Builds.CancelBackfill:output_type -> realmlog.v1.Backfill
-	35, // 96: realmlog.v1.Builds.ListBackfills:output_type -> realmlog.v1.BackfillList
-	24, // 97: realmlog.v1.Builds.ListWorkers:output_type -> realmlog.v1.WorkerList
-	23, // 98: realmlog.v1.Builds.DrainWorker:output_type -> realmlog.v1.Worker
-	27, // 99: realmlog.v1.Builds.RenewWorker:output_type -> realmlog.v1.WorkerRenewal
-	73, // [73:100] is the sub-list for method output_type
-	46, // [46:73] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	46, // 0: realmlog.v1.Job.timeout:type_name -> google.protobuf.Duration
+	46, // 1: realmlog.v1.Job.retry_backoff:type_name -> google.protobuf.Duration
+	44, // 2: realmlog.v1.Job.env:type_name -> realmlog.v1.Job.EnvEntry
+	6,  // 3: realmlog.v1.Job.schedule:type_name -> realmlog.v1.Schedule
+	5,  // 4: realmlog.v1.Job.sources:type_name -> realmlog.v1.JobSource
+	46, // 5: realmlog.v1.Job.rebuild_delay:type_name -> google.protobuf.Duration
+	46, // 6: realmlog.v1.Job.optional_after:type_name -> google.protobuf.Duration
+	4,  // 7: realmlog.v1.Job.time:type_name -> realmlog.v1.JobTime
+	46, // 8: realmlog.v1.Schedule.offset:type_name -> google.protobuf.Duration
+	46, // 9: realmlog.v1.Schedule.ttl:type_name -> google.protobuf.Duration
+	46, // 10: realmlog.v1.JobInfo.timeout:type_name -> google.protobuf.Duration
+	46, // 11: realmlog.v1.JobInfo.retry_backoff:type_name -> google.protobuf.Duration
+	45, // 12: realmlog.v1.JobInfo.env:type_name -> realmlog.v1.JobInfo.EnvEntry
+	6,  // 13: realmlog.v1.JobInfo.schedule:type_name -> realmlog.v1.Schedule
+	47, // 14: realmlog.v1.JobInfo.updated_at:type_name -> google.protobuf.Timestamp
+	5,  // 15: realmlog.v1.JobInfo.sources:type_name -> realmlog.v1.JobSource
+	46, // 16: realmlog.v1.JobInfo.rebuild_delay:type_name -> google.protobuf.Duration
+	46, // 17: realmlog.v1.JobInfo.optional_after:type_name -> google.protobuf.Duration
+	4,  // 18: realmlog.v1.JobInfo.time:type_name -> realmlog.v1.JobTime
+	8,  // 19: realmlog.v1.JobInfo.canary:type_name -> realmlog.v1.JobCanary
+	47, // 20: realmlog.v1.JobCanary.updated_at:type_name -> google.protobuf.Timestamp
+	7,  // 21: realmlog.v1.JobList.jobs:type_name -> realmlog.v1.JobInfo
+	3,  // 22: realmlog.v1.ApplyJobsRequest.jobs:type_name -> realmlog.v1.Job
+	14, // 23: realmlog.v1.Partition.output:type_name -> realmlog.v1.Output
+	47, // 24: realmlog.v1.Partition.updated_at:type_name -> google.protobuf.Timestamp
+	13, // 25: realmlog.v1.Partition.inputs:type_name -> realmlog.v1.Instance
+	13, // 26: realmlog.v1.Partition.consumers:type_name -> realmlog.v1.Instance
+	17, // 27: realmlog.v1.PartitionList.partitions:type_name -> realmlog.v1.Partition
+	47, // 28: realmlog.v1.Taint.created_at:type_name -> google.protobuf.Timestamp
+	39, // 29: realmlog.v1.Taint.progress:type_name -> realmlog.v1.OperationProgress
+	20, // 30: realmlog.v1.TaintList.taints:type_name -> realmlog.v1.Taint
+	13, // 31: realmlog.v1.Run.inputs:type_name -> realmlog.v1.Instance
+	14, // 32: realmlog.v1.Run.output:type_name -> realmlog.v1.Output
+	47, // 33: realmlog.v1.Run.scheduled_at:type_name -> google.protobuf.Timestamp
+	47, // 34: realmlog.v1.Run.started_at:type_name -> google.protobuf.Timestamp
+	47, // 35: realmlog.v1.Run.last_heartbeat_at:type_name -> google.protobuf.Timestamp
+	47, // 36: realmlog.v1.Run.ended_at:type_name -> google.protobuf.Timestamp
+	5,  // 37: realmlog.v1.Run.sources:type_name -> realmlog.v1.JobSource
+	22, // 38: realmlog.v1.RunList.runs:type_name -> realmlog.v1.Run
+	47, // 39: realmlog.v1.Worker.registered_at:type_name -> google.protobuf.Timestamp
+	26, // 40: realmlog.v1.WorkerList.workers:type_name -> realmlog.v1.Worker
+	46, // 41: realmlog.v1.WorkerRenewal.interval:type_name -> google.protobuf.Duration
+	46, // 42: realmlog.v1.CreateWantRequest.ttl:type_name -> google.protobuf.Duration
+	47, // 43: realmlog.v1.Want.created_at:type_name -> google.protobuf.Timestamp
+	47, // 44: realmlog.v1.Want.expires_at:type_name -> google.protobuf.Timestamp
+	47, // 45: realmlog.v1.Want.ended_at:type_name -> google.protobuf.Timestamp
+	39, // 46: realmlog.v1.Want.progress:type_name -> realmlog.v1.OperationProgress
+	32, // 47: realmlog.v1.WantList.wants:type_name -> realmlog.v1.Want
+	32, // 48: realmlog.v1.WantExplanation.want:type_name -> realmlog.v1.Want
+	34, // 49: realmlog.v1.WantExplanation.blockers:type_name -> realmlog.v1.Blocker
+	47, // 50: realmlog.v1.Backfill.created_at:type_name -> google.protobuf.Timestamp
+	47, // 51: realmlog.v1.Backfill.ended_at:type_name -> google.protobuf.Timestamp
+	39, // 52: realmlog.v1.Backfill.progress:type_name -> realmlog.v1.OperationProgress
+	37, // 53: realmlog.v1.BackfillList.backfills:type_name -> realmlog.v1.Backfill
+	47, // 54: realmlog.v1.Operation.created_at:type_name -> google.protobuf.Timestamp
+	39, // 55: realmlog.v1.Operation.progress:type_name -> realmlog.v1.OperationProgress
+	47, // 56: realmlog.v1.Operation.ended_at:type_name -> google.protobuf.Timestamp
+	41, // 57: realmlog.v1.Operation.requests:type_name -> realmlog.v1.OperationRequest
+	47, // 58: realmlog.v1.OperationRequest.ended_at:type_name -> google.protobuf.Timestamp
+	40, // 59: realmlog.v1.OperationList.operations:type_name -> realmlog.v1.Operation
+	10, // 60: realmlog.v1.Builds.ApplyJobs:input_type -> realmlog.v1.ApplyJobsRequest
+	12, // 61: realmlog.v1.Builds.DeleteJob:input_type -> realmlog.v1.JobRequest
+	12, // 62: realmlog.v1.Builds.RebuildJob:input_type -> realmlog.v1.JobRequest
+	11, // 63: realmlog.v1.Builds.RollBackJob:input_type -> realmlog.v1.RollBackJobRequest
+	12, // 64: realmlog.v1.Builds.GetJob:input_type -> realmlog.v1.JobRequest
+	2,  // 65: realmlog.v1.Builds.ListJobs:input_type -> realmlog.v1.BuildListRequest
+	31, // 66: realmlog.v1.Builds.CreateWant:input_type -> realmlog.v1.CreateWantRequest
+	0,  // 67: realmlog.v1.Builds.GetWant:input_type -> realmlog.v1.GetRequest
+	1,  // 68: realmlog.v1.Builds.CancelWant:input_type -> realmlog.v1.CancelRequest
+	0,  // 69: realmlog.v1.Builds.ExplainWant:input_type -> realmlog.v1.GetRequest
+	2,  // 70: realmlog.v1.Builds.ListWants:input_type -> realmlog.v1.BuildListRequest
+	0,  // 71: realmlog.v1.Builds.GetRun:input_type -> realmlog.v1.GetRequest
+	24, // 72: realmlog.v1.Builds.GetRunLogs:input_type -> realmlog.v1.RunLogsRequest
+	1,  // 73: realmlog.v1.Builds.CancelRun:input_type -> realmlog.v1.CancelRequest
+	2,  // 74: realmlog.v1.Builds.ListRuns:input_type -> realmlog.v1.BuildListRequest
+	16, // 75: realmlog.v1.Builds.GetPartition:input_type -> realmlog.v1.PartitionRequest
+	2,  // 76: realmlog.v1.Builds.ListPartitions:input_type -> realmlog.v1.BuildListRequest
+	16, // 77: realmlog.v1.Builds.GetOutput:input_type -> realmlog.v1.PartitionRequest
+	19, // 78: realmlog.v1.Builds.CreateTaint:input_type -> realmlog.v1.CreateTaintRequest
+	0,  // 79: realmlog.v1.Builds.GetTaint:input_type -> realmlog.v1.GetRequest
+	2,  // 80: realmlog.v1.Builds.ListTaints:input_type -> realmlog.v1.BuildListRequest
+	36, // 81: realmlog.v1.Builds.CreateBackfill:input_type -> realmlog.v1.CreateBackfillRequest
+	0,  // 82: realmlog.v1.Builds.GetBackfill:input_type -> realmlog.v1.GetRequest
+	1,  // 83: realmlog.v1.Builds.CancelBackfill:input_type -> realmlog.v1.CancelRequest
+	2,  // 84: realmlog.v1.Builds.ListBackfills:input_type -> realmlog.v1.BuildListRequest
+	42, // 85: realmlog.v1.Builds.GetOperation:input_type -> realmlog.v1.GetOperationRequest
+	2,  // 86: realmlog.v1.Builds.ListOperations:input_type -> realmlog.v1.BuildListRequest
+	2,  // 87: realmlog.v1.Builds.ListWorkers:input_type -> realmlog.v1.BuildListRequest
+	28, // 88: realmlog.v1.Builds.DrainWorker:input_type -> realmlog.v1.DrainWorkerRequest
+	29, // 89: realmlog.v1.Builds.RenewWorker:input_type -> realmlog.v1.RenewWorkerRequest
+	9,  // 90: realmlog.v1.Builds.ApplyJobs:output_type -> realmlog.v1.JobList
+	7,  // 91: realmlog.v1.Builds.DeleteJob:output_type -> realmlog.v1.JobInfo
+	7,  // 92: realmlog.v1.Builds.RebuildJob:output_type -> realmlog.v1.JobInfo
+	7,  // 93: realmlog.v1.Builds.RollBackJob:output_type -> realmlog.v1.JobInfo
+	7,  // 94: realmlog.v1.Builds.GetJob:output_type -> realmlog.v1.JobInfo
+	9,  // 95: realmlog.v1.Builds.ListJobs:output_type -> realmlog.v1.JobList
+	32, // 96: realmlog.v1.Builds.CreateWant:output_type -> realmlog.v1.Want
+	32, // 97: realmlog.v1.Builds.GetWant:output_type -> realmlog.v1.Want
+	32, // 98: realmlog.v1.Builds.CancelWant:output_type -> realmlog.v1.Want
+	35, // 99: realmlog.v1.Builds.ExplainWant:output_type -> realmlog.v1.WantExplanation
+	33, // 100: realmlog.v1.Builds.ListWants:output_type -> realmlog.v1.WantList
+	22, // 101: realmlog.v1.Builds.GetRun:output_type -> realmlog.v1.Run
+	25, // 102: realmlog.v1.Builds.GetRunLogs:output_type -> realmlog.v1.RunLogs
+	22, // 103: realmlog.v1.Builds.CancelRun:output_type -> realmlog.v1.Run
+	23, // 104: realmlog.v1.Builds.ListRuns:output_type -> realmlog.v1.RunList
+	17, // 105: realmlog.v1.Builds.GetPartition:output_type -> realmlog.v1.Partition
+	18, // 106: realmlog.v1.Builds.ListPartitions:output_type -> realmlog.v1.PartitionList
+	15, // 107: realmlog.v1.Builds.GetOutput:output_type -> realmlog.v1.OutputContent
+	20, // 108: realmlog.v1.Builds.CreateTaint:output_type -> realmlog.v1.Taint
+	20, // 109: realmlog.v1.Builds.GetTaint:output_type -> realmlog.v1.Taint
+	21, // 110: realmlog.v1.Builds.ListTaints:output_type -> realmlog.v1.TaintList
+	37, // 111: realmlog.v1.Builds.CreateBackfill:output_type -> realmlog.v1.Backfill
+	37, // 112: realmlog.v1.Builds.GetBackfill:output_type -> realmlog.v1.Backfill
+	37, // 113: realmlog.v1.Builds.CancelBackfill:output_type -> realmlog.v1.Backfill
+	38, // 114: realmlog.v1.Builds.ListBackfills:output_type -> realmlog.v1.BackfillList
+	40, // 115: realmlog.v1.Builds.GetOperation:output_type -> realmlog.v1.Operation
+	43, // 116: realmlog.v1.Builds.ListOperations:output_type -> realmlog.v1.OperationList
+	27, // 117: realmlog.v1.Builds.ListWorkers:output_type -> realmlog.v1.WorkerList
+	26, // 118: realmlog.v1.Builds.DrainWorker:output_type -> realmlog.v1.Worker
+	30, // 119: realmlog.v1.Builds.RenewWorker:output_type -> realmlog.v1.WorkerRenewal
+	90, // [90:120] is the sub-list for method output_type
+	60, // [60:90] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_realmlogv1_build_proto_init() }
@@ -3432,14 +4366,14 @@ func file_realmlogv1_build_proto_init() {
 	if File_realmlogv1_build_proto != nil {
 		return
 	}
-	file_realmlogv1_build_proto_msgTypes[23].OneofWrappers = []any{}
+	file_realmlogv1_build_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_realmlogv1_build_proto_rawDesc), len(file_realmlogv1_build_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   38,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

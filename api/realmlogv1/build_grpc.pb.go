@@ -22,6 +22,7 @@ const (
 	Builds_ApplyJobs_FullMethodName      = "/realmlog.v1.Builds/ApplyJobs"
 	Builds_DeleteJob_FullMethodName      = "/realmlog.v1.Builds/DeleteJob"
 	Builds_RebuildJob_FullMethodName     = "/realmlog.v1.Builds/RebuildJob"
+	Builds_RollBackJob_FullMethodName    = "/realmlog.v1.Builds/RollBackJob"
 	Builds_GetJob_FullMethodName         = "/realmlog.v1.Builds/GetJob"
 	Builds_ListJobs_FullMethodName       = "/realmlog.v1.Builds/ListJobs"
 	Builds_CreateWant_FullMethodName     = "/realmlog.v1.Builds/CreateWant"
@@ -43,6 +44,8 @@ const (
 	Builds_GetBackfill_FullMethodName    = "/realmlog.v1.Builds/GetBackfill"
 	Builds_CancelBackfill_FullMethodName = "/realmlog.v1.Builds/CancelBackfill"
 	Builds_ListBackfills_FullMethodName  = "/realmlog.v1.Builds/ListBackfills"
+	Builds_GetOperation_FullMethodName   = "/realmlog.v1.Builds/GetOperation"
+	Builds_ListOperations_FullMethodName = "/realmlog.v1.Builds/ListOperations"
 	Builds_ListWorkers_FullMethodName    = "/realmlog.v1.Builds/ListWorkers"
 	Builds_DrainWorker_FullMethodName    = "/realmlog.v1.Builds/DrainWorker"
 	Builds_RenewWorker_FullMethodName    = "/realmlog.v1.Builds/RenewWorker"
@@ -62,6 +65,7 @@ type BuildsClient interface {
 	ApplyJobs(ctx context.Context, in *ApplyJobsRequest, opts ...grpc.CallOption) (*JobList, error)
 	DeleteJob(ctx context.Context, in *JobRequest, opts ...grpc.CallOption) (*JobInfo, error)
 	RebuildJob(ctx context.Context, in *JobRequest, opts ...grpc.CallOption) (*JobInfo, error)
+	RollBackJob(ctx context.Context, in *RollBackJobRequest, opts ...grpc.CallOption) (*JobInfo, error)
 	GetJob(ctx context.Context, in *JobRequest, opts ...grpc.CallOption) (*JobInfo, error)
 	ListJobs(ctx context.Context, in *BuildListRequest, opts ...grpc.CallOption) (*JobList, error)
 	CreateWant(ctx context.Context, in *CreateWantRequest, opts ...grpc.CallOption) (*Want, error)
@@ -83,6 +87,8 @@ type BuildsClient interface {
 	GetBackfill(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*Backfill, error)
 	CancelBackfill(ctx context.Context, in *CancelRequest, opts ...grpc.CallOption) (*Backfill, error)
 	ListBackfills(ctx context.Context, in *BuildListRequest, opts ...grpc.CallOption) (*BackfillList, error)
+	GetOperation(ctx context.Context, in *GetOperationRequest, opts ...grpc.CallOption) (*Operation, error)
+	ListOperations(ctx context.Context, in *BuildListRequest, opts ...grpc.CallOption) (*OperationList, error)
 	ListWorkers(ctx context.Context, in *BuildListRequest, opts ...grpc.CallOption) (*WorkerList, error)
 	DrainWorker(ctx context.Context, in *DrainWorkerRequest, opts ...grpc.CallOption) (*Worker, error)
 	RenewWorker(ctx context.Context, in *RenewWorkerRequest, opts ...grpc.CallOption) (*WorkerRenewal, error)
@@ -120,6 +126,16 @@ func (c *buildsClient) RebuildJob(ctx context.Context, in *JobRequest, opts ...g
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(JobInfo)
 	err := c.cc.Invoke(ctx, Builds_RebuildJob_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *buildsClient) RollBackJob(ctx context.Context, in *RollBackJobRequest, opts ...grpc.CallOption) (*JobInfo, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(JobInfo)
+	err := c.cc.Invoke(ctx, Builds_RollBackJob_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -336,6 +352,26 @@ func (c *buildsClient) ListBackfills(ctx context.Context, in *BuildListRequest, 
 	return out, nil
 }
 
+func (c *buildsClient) GetOperation(ctx context.Context, in *GetOperationRequest, opts ...grpc.CallOption) (*Operation, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Operation)
+	err := c.cc.Invoke(ctx, Builds_GetOperation_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *buildsClient) ListOperations(ctx context.Context, in *BuildListRequest, opts ...grpc.CallOption) (*OperationList, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(OperationList)
+	err := c.cc.Invoke(ctx, Builds_ListOperations_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *buildsClient) ListWorkers(ctx context.Context, in *BuildListRequest, opts ...grpc.CallOption) (*WorkerList, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(WorkerList)
@@ -380,6 +416,7 @@ type BuildsServer interface {
 	ApplyJobs(context.Context, *ApplyJobsRequest) (*JobList, error)
 	DeleteJob(context.Context, *JobRequest) (*JobInfo, error)
 	RebuildJob(context.Context, *JobRequest) (*JobInfo, error)
+	RollBackJob(context.Context, *RollBackJobRequest) (*JobInfo, error)
 	GetJob(context.Context, *JobRequest) (*JobInfo, error)
 	ListJobs(context.Context, *BuildListRequest) (*JobList, error)
 	CreateWant(context.Context, *CreateWantRequest) (*Want, error)
@@ -401,6 +438,8 @@ type BuildsServer interface {
 	GetBackfill(context.Context, *GetRequest) (*Backfill, error)
 	CancelBackfill(context.Context, *CancelRequest) (*Backfill, error)
 	ListBackfills(context.Context, *BuildListRequest) (*BackfillList, error)
+	GetOperation(context.Context, *GetOperationRequest) (*Operation, error)
+	ListOperations(context.Context, *BuildListRequest) (*OperationList, error)
 	ListWorkers(context.Context, *BuildListRequest) (*WorkerList, error)
 	DrainWorker(context.Context, *DrainWorkerRequest) (*Worker, error)
 	RenewWorker(context.Context, *RenewWorkerRequest) (*WorkerRenewal, error)
@@ -422,6 +461,9 @@ func (UnimplementedBuildsServer) DeleteJob(context.Context, *JobRequest) (*JobIn
 }
 func (UnimplementedBuildsServer) RebuildJob(context.Context, *JobRequest) (*JobInfo, error) {
 	return nil, status.Error(codes.Unimplemented, "method RebuildJob not implemented")
+}
+func (UnimplementedBuildsServer) RollBackJob(context.Context, *RollBackJobRequest) (*JobInfo, error) {
+	return nil, status.Error(codes.Unimplemented, "method RollBackJob not implemented")
 }
 func (UnimplementedBuildsServer) GetJob(context.Context, *JobRequest) (*JobInfo, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetJob not implemented")
@@ -485,6 +527,12 @@ func (UnimplementedBuildsServer) CancelBackfill(context.Context, *CancelRequest)
 }
 func (UnimplementedBuildsServer) ListBackfills(context.Context, *BuildListRequest) (*BackfillList, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListBackfills not implemented")
+}
+func (UnimplementedBuildsServer) GetOperation(context.Context, *GetOperationRequest) (*Operation, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetOperation not implemented")
+}
+func (UnimplementedBuildsServer) ListOperations(context.Context, *BuildListRequest) (*OperationList, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListOperations not implemented")
 }
 func (UnimplementedBuildsServer) ListWorkers(context.Context, *BuildListRequest) (*WorkerList, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListWorkers not implemented")
@@ -566,6 +614,24 @@ func _Builds_RebuildJob_Handler(srv interface{}, ctx context.Context, dec func(i
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(BuildsServer).RebuildJob(ctx, req.(*JobRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Builds_RollBackJob_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RollBackJobRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BuildsServer).RollBackJob(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Builds_RollBackJob_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BuildsServer).RollBackJob(ctx, req.(*RollBackJobRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -948,6 +1014,42 @@ func _Builds_ListBackfills_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Builds_GetOperation_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetOperationRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BuildsServer).GetOperation(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Builds_GetOperation_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BuildsServer).GetOperation(ctx, req.(*GetOperationRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Builds_ListOperations_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BuildListRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BuildsServer).ListOperations(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Builds_ListOperations_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BuildsServer).ListOperations(ctx, req.(*BuildListRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Builds_ListWorkers_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(BuildListRequest)
 	if err := dec(in); err != nil {
@@ -1020,6 +1122,10 @@ var Builds_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RebuildJob",
 			Handler:    _Builds_RebuildJob_Handler,
+		},
+		{
+			MethodName: "RollBackJob",
+			Handler:    _Builds_RollBackJob_Handler,
 		},
 		{
 			MethodName: "GetJob",
@@ -1104,6 +1210,14 @@ var Builds_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListBackfills",
 			Handler:    _Builds_ListBackfills_Handler,
+		},
+		{
+			MethodName: "GetOperation",
+			Handler:    _Builds_GetOperation_Handler,
+		},
+		{
+			MethodName: "ListOperations",
+			Handler:    _Builds_ListOperations_Handler,
 		},
 		{
 			MethodName: "ListWorkers",

@@ -199,6 +199,7 @@ type BackupRequest struct {
 	Realm         string                 `protobuf:"bytes,1,opt,name=realm,proto3" json:"realm,omitempty"`
 	Stale         bool                   `protobuf:"varint,2,opt,name=stale,proto3" json:"stale,omitempty"`
 	After         uint64                 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
+	WithMirrors   bool                   `protobuf:"varint,4,opt,name=with_mirrors,json=withMirrors,proto3" json:"with_mirrors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -252,6 +253,13 @@ func (x *BackupRequest) GetAfter() uint64 {
 		return x.After
 	}
 	return 0
+}
+
+func (x *BackupRequest) GetWithMirrors() bool {
+	if x != nil {
+		return x.WithMirrors
+	}
+	return false
 }
 
 // BackupChunk has the next bytes of a backup file.
@@ -341,6 +349,7 @@ type RestoreTarget struct {
 	Node           string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
 	StagedPosition uint64                 `protobuf:"varint,3,opt,name=staged_position,json=stagedPosition,proto3" json:"staged_position,omitempty"`
 	ArchiveUrl     string                 `protobuf:"bytes,4,opt,name=archive_url,json=archiveUrl,proto3" json:"archive_url,omitempty"`
+	IsRoot         bool                   `protobuf:"varint,5,opt,name=is_root,json=isRoot,proto3" json:"is_root,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -403,6 +412,13 @@ func (x *RestoreTarget) GetArchiveUrl() string {
 	return ""
 }
 
+func (x *RestoreTarget) GetIsRoot() bool {
+	if x != nil {
+		return x.IsRoot
+	}
+	return false
+}
+
 // RestoreChunk has the next bytes of a backup file.
 type RestoreChunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -412,9 +428,13 @@ type RestoreChunk struct {
 	// Only the first chunk's value counts.
 	IgnoreCopies []string `protobuf:"bytes,3,rep,name=ignore_copies,json=ignoreCopies,proto3" json:"ignore_copies,omitempty"`
 	// Only the first chunk's value counts.
-	FromArchive   uint64 `protobuf:"varint,4,opt,name=from_archive,json=fromArchive,proto3" json:"from_archive,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FromArchive uint64 `protobuf:"varint,4,opt,name=from_archive,json=fromArchive,proto3" json:"from_archive,omitempty"`
+	// Only the first chunk's values of these count.
+	IgnoreArchive  bool   `protobuf:"varint,5,opt,name=ignore_archive,json=ignoreArchive,proto3" json:"ignore_archive,omitempty"`
+	ArchiveHistory uint64 `protobuf:"varint,6,opt,name=archive_history,json=archiveHistory,proto3" json:"archive_history,omitempty"`
+	AcceptClock    bool   `protobuf:"varint,7,opt,name=accept_clock,json=acceptClock,proto3" json:"accept_clock,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RestoreChunk) Reset() {
@@ -475,6 +495,27 @@ func (x *RestoreChunk) GetFromArchive() uint64 {
 	return 0
 }
 
+func (x *RestoreChunk) GetIgnoreArchive() bool {
+	if x != nil {
+		return x.IgnoreArchive
+	}
+	return false
+}
+
+func (x *RestoreChunk) GetArchiveHistory() uint64 {
+	if x != nil {
+		return x.ArchiveHistory
+	}
+	return 0
+}
+
+func (x *RestoreChunk) GetAcceptClock() bool {
+	if x != nil {
+		return x.AcceptClock
+	}
+	return false
+}
+
 type Incarnation struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Realm          string                 `protobuf:"bytes,1,opt,name=realm,proto3" json:"realm,omitempty"`
@@ -483,6 +524,8 @@ type Incarnation struct {
 	ParentTime     *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=parent_time,json=parentTime,proto3" json:"parent_time,omitempty"`
 	Copies         []*LogCopy             `protobuf:"bytes,5,rep,name=copies,proto3" json:"copies,omitempty"`
 	UsesArchive    bool                   `protobuf:"varint,6,opt,name=uses_archive,json=usesArchive,proto3" json:"uses_archive,omitempty"`
+	Logs           []*RestoredLog         `protobuf:"bytes,7,rep,name=logs,proto3" json:"logs,omitempty"`
+	Omitted        []*RestoredLog         `protobuf:"bytes,8,rep,name=omitted,proto3" json:"omitted,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -559,6 +602,80 @@ func (x *Incarnation) GetUsesArchive() bool {
 	return false
 }
 
+func (x *Incarnation) GetLogs() []*RestoredLog {
+	if x != nil {
+		return x.Logs
+	}
+	return nil
+}
+
+func (x *Incarnation) GetOmitted() []*RestoredLog {
+	if x != nil {
+		return x.Omitted
+	}
+	return nil
+}
+
+type RestoredLog struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Position      uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	Source        string                 `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoredLog) Reset() {
+	*x = RestoredLog{}
+	mi := &file_realmlogv1_maintenance_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoredLog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoredLog) ProtoMessage() {}
+
+func (x *RestoredLog) ProtoReflect() protoreflect.Message {
+	mi := &file_realmlogv1_maintenance_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoredLog.ProtoReflect.Descriptor instead.
+func (*RestoredLog) Descriptor() ([]byte, []int) {
+	return file_realmlogv1_maintenance_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *RestoredLog) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RestoredLog) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *RestoredLog) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
 type LogCopy struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Realm         string                 `protobuf:"bytes,1,opt,name=realm,proto3" json:"realm,omitempty"`
@@ -571,7 +688,7 @@ type LogCopy struct {
 
 func (x *LogCopy) Reset() {
 	*x = LogCopy{}
-	mi := &file_realmlogv1_maintenance_proto_msgTypes[9]
+	mi := &file_realmlogv1_maintenance_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -583,7 +700,7 @@ func (x *LogCopy) String() string {
 func (*LogCopy) ProtoMessage() {}
 
 func (x *LogCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_maintenance_proto_msgTypes[9]
+	mi := &file_realmlogv1_maintenance_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -596,7 +713,7 @@ func (x *LogCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogCopy.ProtoReflect.Descriptor instead.
 func (*LogCopy) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_maintenance_proto_rawDescGZIP(), []int{9}
+	return file_realmlogv1_maintenance_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LogCopy) GetRealm() string {
@@ -627,6 +744,302 @@ func (x *LogCopy) GetDetail() string {
 	return ""
 }
 
+type PromoteRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Planned       bool                   `protobuf:"varint,1,opt,name=planned,proto3" json:"planned,omitempty"`
+	Force         bool                   `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
+	DryRun        bool                   `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PromoteRequest) Reset() {
+	*x = PromoteRequest{}
+	mi := &file_realmlogv1_maintenance_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PromoteRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PromoteRequest) ProtoMessage() {}
+
+func (x *PromoteRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_realmlogv1_maintenance_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PromoteRequest.ProtoReflect.Descriptor instead.
+func (*PromoteRequest) Descriptor() ([]byte, []int) {
+	return file_realmlogv1_maintenance_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *PromoteRequest) GetPlanned() bool {
+	if x != nil {
+		return x.Planned
+	}
+	return false
+}
+
+func (x *PromoteRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
+func (x *PromoteRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+type Promotion struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Realm          string                 `protobuf:"bytes,1,opt,name=realm,proto3" json:"realm,omitempty"`
+	Id             string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	ParentPosition uint64                 `protobuf:"varint,3,opt,name=parent_position,json=parentPosition,proto3" json:"parent_position,omitempty"`
+	ParentTime     *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=parent_time,json=parentTime,proto3" json:"parent_time,omitempty"`
+	IsLossless     bool                   `protobuf:"varint,5,opt,name=is_lossless,json=isLossless,proto3" json:"is_lossless,omitempty"`
+	IsComplete     bool                   `protobuf:"varint,6,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	Logs           []*RestoredLog         `protobuf:"bytes,7,rep,name=logs,proto3" json:"logs,omitempty"`
+	Omitted        []*RestoredLog         `protobuf:"bytes,8,rep,name=omitted,proto3" json:"omitted,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Promotion) Reset() {
+	*x = Promotion{}
+	mi := &file_realmlogv1_maintenance_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Promotion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Promotion) ProtoMessage() {}
+
+func (x *Promotion) ProtoReflect() protoreflect.Message {
+	mi := &file_realmlogv1_maintenance_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Promotion.ProtoReflect.Descriptor instead.
+func (*Promotion) Descriptor() ([]byte, []int) {
+	return file_realmlogv1_maintenance_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Promotion) GetRealm() string {
+	if x != nil {
+		return x.Realm
+	}
+	return ""
+}
+
+func (x *Promotion) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Promotion) GetParentPosition() uint64 {
+	if x != nil {
+		return x.ParentPosition
+	}
+	return 0
+}
+
+func (x *Promotion) GetParentTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ParentTime
+	}
+	return nil
+}
+
+func (x *Promotion) GetIsLossless() bool {
+	if x != nil {
+		return x.IsLossless
+	}
+	return false
+}
+
+func (x *Promotion) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
+func (x *Promotion) GetLogs() []*RestoredLog {
+	if x != nil {
+		return x.Logs
+	}
+	return nil
+}
+
+func (x *Promotion) GetOmitted() []*RestoredLog {
+	if x != nil {
+		return x.Omitted
+	}
+	return nil
+}
+
+type RecoverRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IgnoreCopies  []string               `protobuf:"bytes,1,rep,name=ignore_copies,json=ignoreCopies,proto3" json:"ignore_copies,omitempty"`
+	IgnoreArchive bool                   `protobuf:"varint,2,opt,name=ignore_archive,json=ignoreArchive,proto3" json:"ignore_archive,omitempty"`
+	AcceptClock   bool                   `protobuf:"varint,3,opt,name=accept_clock,json=acceptClock,proto3" json:"accept_clock,omitempty"`
+	DryRun        bool                   `protobuf:"varint,4,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoverRequest) Reset() {
+	*x = RecoverRequest{}
+	mi := &file_realmlogv1_maintenance_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoverRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoverRequest) ProtoMessage() {}
+
+func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_realmlogv1_maintenance_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
+func (*RecoverRequest) Descriptor() ([]byte, []int) {
+	return file_realmlogv1_maintenance_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RecoverRequest) GetIgnoreCopies() []string {
+	if x != nil {
+		return x.IgnoreCopies
+	}
+	return nil
+}
+
+func (x *RecoverRequest) GetIgnoreArchive() bool {
+	if x != nil {
+		return x.IgnoreArchive
+	}
+	return false
+}
+
+func (x *RecoverRequest) GetAcceptClock() bool {
+	if x != nil {
+		return x.AcceptClock
+	}
+	return false
+}
+
+func (x *RecoverRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+type Recovery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation   *Incarnation           `protobuf:"bytes,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Members       []string               `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	AbsentMembers []string               `protobuf:"bytes,3,rep,name=absent_members,json=absentMembers,proto3" json:"absent_members,omitempty"`
+	IsComplete    bool                   `protobuf:"varint,4,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recovery) Reset() {
+	*x = Recovery{}
+	mi := &file_realmlogv1_maintenance_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recovery) ProtoMessage() {}
+
+func (x *Recovery) ProtoReflect() protoreflect.Message {
+	mi := &file_realmlogv1_maintenance_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
+func (*Recovery) Descriptor() ([]byte, []int) {
+	return file_realmlogv1_maintenance_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Recovery) GetIncarnation() *Incarnation {
+	if x != nil {
+		return x.Incarnation
+	}
+	return nil
+}
+
+func (x *Recovery) GetMembers() []string {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *Recovery) GetAbsentMembers() []string {
+	if x != nil {
+		return x.AbsentMembers
+	}
+	return nil
+}
+
+func (x *Recovery) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
 type FenceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Realm         string                 `protobuf:"bytes,1,opt,name=realm,proto3" json:"realm,omitempty"`
@@ -637,7 +1050,7 @@ type FenceRequest struct {
 
 func (x *FenceRequest) Reset() {
 	*x = FenceRequest{}
-	mi := &file_realmlogv1_maintenance_proto_msgTypes[10]
+	mi := &file_realmlogv1_maintenance_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +1062,7 @@ func (x *FenceRequest) String() string {
 func (*FenceRequest) ProtoMessage() {}
 
 func (x *FenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_maintenance_proto_msgTypes[10]
+	mi := &file_realmlogv1_maintenance_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +1075,7 @@ func (x *FenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceRequest.ProtoReflect.Descriptor instead.
 func (*FenceRequest) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_maintenance_proto_rawDescGZIP(), []int{10}
+	return file_realmlogv1_maintenance_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FenceRequest) GetRealm() string {
@@ -690,7 +1103,7 @@ type ResolveForkRequest struct {
 
 func (x *ResolveForkRequest) Reset() {
 	*x = ResolveForkRequest{}
-	mi := &file_realmlogv1_maintenance_proto_msgTypes[11]
+	mi := &file_realmlogv1_maintenance_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +1115,7 @@ func (x *ResolveForkRequest) String() string {
 func (*ResolveForkRequest) ProtoMessage() {}
 
 func (x *ResolveForkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_maintenance_proto_msgTypes[11]
+	mi := &file_realmlogv1_maintenance_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +1128,7 @@ func (x *ResolveForkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveForkRequest.ProtoReflect.Descriptor instead.
 func (*ResolveForkRequest) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_maintenance_proto_rawDescGZIP(), []int{11}
+	return file_realmlogv1_maintenance_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ResolveForkRequest) GetRealm() string {
@@ -751,7 +1164,7 @@ type ForkResolution struct {
 
 func (x *ForkResolution) Reset() {
 	*x = ForkResolution{}
-	mi := &file_realmlogv1_maintenance_proto_msgTypes[12]
+	mi := &file_realmlogv1_maintenance_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +1176,7 @@ func (x *ForkResolution) String() string {
 func (*ForkResolution) ProtoMessage() {}
 
 func (x *ForkResolution) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_maintenance_proto_msgTypes[12]
+	mi := &file_realmlogv1_maintenance_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +1189,7 @@ func (x *ForkResolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkResolution.ProtoReflect.Descriptor instead.
 func (*ForkResolution) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_maintenance_proto_rawDescGZIP(), []int{12}
+	return file_realmlogv1_maintenance_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ForkResolution) GetRealm() string {
@@ -807,6 +1220,102 @@ func (x *ForkResolution) GetSharedPosition() uint64 {
 	return 0
 }
 
+type AcceptBareVersionsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptBareVersionsRequest) Reset() {
+	*x = AcceptBareVersionsRequest{}
+	mi := &file_realmlogv1_maintenance_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptBareVersionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptBareVersionsRequest) ProtoMessage() {}
+
+func (x *AcceptBareVersionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_realmlogv1_maintenance_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptBareVersionsRequest.ProtoReflect.Descriptor instead.
+func (*AcceptBareVersionsRequest) Descriptor() ([]byte, []int) {
+	return file_realmlogv1_maintenance_proto_rawDescGZIP(), []int{18}
+}
+
+type BareVersionAcceptance struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Realm         string                 `protobuf:"bytes,1,opt,name=realm,proto3" json:"realm,omitempty"`
+	History       uint64                 `protobuf:"fixed64,2,opt,name=history,proto3" json:"history,omitempty"`
+	IsNew         bool                   `protobuf:"varint,3,opt,name=is_new,json=isNew,proto3" json:"is_new,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BareVersionAcceptance) Reset() {
+	*x = BareVersionAcceptance{}
+	mi := &file_realmlogv1_maintenance_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BareVersionAcceptance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BareVersionAcceptance) ProtoMessage() {}
+
+func (x *BareVersionAcceptance) ProtoReflect() protoreflect.Message {
+	mi := &file_realmlogv1_maintenance_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BareVersionAcceptance.ProtoReflect.Descriptor instead.
+func (*BareVersionAcceptance) Descriptor() ([]byte, []int) {
+	return file_realmlogv1_maintenance_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *BareVersionAcceptance) GetRealm() string {
+	if x != nil {
+		return x.Realm
+	}
+	return ""
+}
+
+func (x *BareVersionAcceptance) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
+func (x *BareVersionAcceptance) GetIsNew() bool {
+	if x != nil {
+		return x.IsNew
+	}
+	return false
+}
+
 type RetireRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Realm         string                 `protobuf:"bytes,1,opt,name=realm,proto3" json:"realm,omitempty"`
@@ -817,7 +1326,7 @@ type RetireRequest struct {
 
 func (x *RetireRequest) Reset() {
 	*x = RetireRequest{}
-	mi := &file_realmlogv1_maintenance_proto_msgTypes[13]
+	mi := &file_realmlogv1_maintenance_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +1338,7 @@ func (x *RetireRequest) String() string {
 func (*RetireRequest) ProtoMessage() {}
 
 func (x *RetireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_maintenance_proto_msgTypes[13]
+	mi := &file_realmlogv1_maintenance_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +1351,7 @@ func (x *RetireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireRequest.ProtoReflect.Descriptor instead.
 func (*RetireRequest) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_maintenance_proto_rawDescGZIP(), []int{13}
+	return file_realmlogv1_maintenance_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RetireRequest) GetRealm() string {
@@ -870,7 +1379,7 @@ type Retirement struct {
 
 func (x *Retirement) Reset() {
 	*x = Retirement{}
-	mi := &file_realmlogv1_maintenance_proto_msgTypes[14]
+	mi := &file_realmlogv1_maintenance_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +1391,7 @@ func (x *Retirement) String() string {
 func (*Retirement) ProtoMessage() {}
 
 func (x *Retirement) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_maintenance_proto_msgTypes[14]
+	mi := &file_realmlogv1_maintenance_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +1404,7 @@ func (x *Retirement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retirement.ProtoReflect.Descriptor instead.
 func (*Retirement) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_maintenance_proto_rawDescGZIP(), []int{14}
+	return file_realmlogv1_maintenance_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Retirement) GetRealm() string {
@@ -919,11 +1428,115 @@ func (x *Retirement) GetPosition() uint64 {
 	return 0
 }
 
+type RepairArchiveRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DeclareLost   bool                   `protobuf:"varint,1,opt,name=declare_lost,json=declareLost,proto3" json:"declare_lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RepairArchiveRequest) Reset() {
+	*x = RepairArchiveRequest{}
+	mi := &file_realmlogv1_maintenance_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepairArchiveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepairArchiveRequest) ProtoMessage() {}
+
+func (x *RepairArchiveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_realmlogv1_maintenance_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepairArchiveRequest.ProtoReflect.Descriptor instead.
+func (*RepairArchiveRequest) Descriptor() ([]byte, []int) {
+	return file_realmlogv1_maintenance_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *RepairArchiveRequest) GetDeclareLost() bool {
+	if x != nil {
+		return x.DeclareLost
+	}
+	return false
+}
+
+type ArchiveRepair struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Committed      bool                   `protobuf:"varint,1,opt,name=committed,proto3" json:"committed,omitempty"`
+	RefilledEvents uint64                 `protobuf:"varint,2,opt,name=refilled_events,json=refilledEvents,proto3" json:"refilled_events,omitempty"`
+	Gaps           []*Gap                 `protobuf:"bytes,3,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ArchiveRepair) Reset() {
+	*x = ArchiveRepair{}
+	mi := &file_realmlogv1_maintenance_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveRepair) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveRepair) ProtoMessage() {}
+
+func (x *ArchiveRepair) ProtoReflect() protoreflect.Message {
+	mi := &file_realmlogv1_maintenance_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveRepair.ProtoReflect.Descriptor instead.
+func (*ArchiveRepair) Descriptor() ([]byte, []int) {
+	return file_realmlogv1_maintenance_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ArchiveRepair) GetCommitted() bool {
+	if x != nil {
+		return x.Committed
+	}
+	return false
+}
+
+func (x *ArchiveRepair) GetRefilledEvents() uint64 {
+	if x != nil {
+		return x.RefilledEvents
+	}
+	return 0
+}
+
+func (x *ArchiveRepair) GetGaps() []*Gap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
 var File_realmlogv1_maintenance_proto protoreflect.FileDescriptor
 
 const file_realmlogv1_maintenance_proto_rawDesc = "" +
 	"\n" +
-	"\x1crealmlogv1/maintenance.proto\x12\vrealmlog.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x0f\n" +
+	"\x1crealmlogv1/maintenance.proto\x12\vrealmlog.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16realmlogv1/store.proto\"\x0f\n" +
 	"\rVerifyRequest\"\x93\x01\n" +
 	"\fVerifyReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12*\n" +
@@ -934,25 +1547,30 @@ const file_realmlogv1_maintenance_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04hash\x18\x03 \x01(\tR\x04hash\x12%\n" +
-	"\x0eagreeing_peers\x18\x04 \x03(\tR\ragreeingPeers\"Q\n" +
+	"\x0eagreeing_peers\x18\x04 \x03(\tR\ragreeingPeers\"t\n" +
 	"\rBackupRequest\x12\x14\n" +
 	"\x05realm\x18\x01 \x01(\tR\x05realm\x12\x14\n" +
 	"\x05stale\x18\x02 \x01(\bR\x05stale\x12\x14\n" +
-	"\x05after\x18\x03 \x01(\x04R\x05after\"!\n" +
+	"\x05after\x18\x03 \x01(\x04R\x05after\x12!\n" +
+	"\fwith_mirrors\x18\x04 \x01(\bR\vwithMirrors\"!\n" +
 	"\vBackupChunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"\x1b\n" +
-	"\x19CheckRestoreTargetRequest\"\x83\x01\n" +
+	"\x19CheckRestoreTargetRequest\"\x9c\x01\n" +
 	"\rRestoreTarget\x12\x14\n" +
 	"\x05realm\x18\x01 \x01(\tR\x05realm\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12'\n" +
 	"\x0fstaged_position\x18\x03 \x01(\x04R\x0estagedPosition\x12\x1f\n" +
 	"\varchive_url\x18\x04 \x01(\tR\n" +
-	"archiveUrl\"\x91\x01\n" +
+	"archiveUrl\x12\x17\n" +
+	"\ais_root\x18\x05 \x01(\bR\x06isRoot\"\x84\x02\n" +
 	"\fRestoreChunk\x12%\n" +
 	"\x0eincarnation_id\x18\x01 \x01(\tR\rincarnationId\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12#\n" +
 	"\rignore_copies\x18\x03 \x03(\tR\fignoreCopies\x12!\n" +
-	"\ffrom_archive\x18\x04 \x01(\x04R\vfromArchive\"\xea\x01\n" +
+	"\ffrom_archive\x18\x04 \x01(\x04R\vfromArchive\x12%\n" +
+	"\x0eignore_archive\x18\x05 \x01(\bR\rignoreArchive\x12'\n" +
+	"\x0farchive_history\x18\x06 \x01(\x04R\x0earchiveHistory\x12!\n" +
+	"\faccept_clock\x18\a \x01(\bR\vacceptClock\"\xcc\x02\n" +
 	"\vIncarnation\x12\x14\n" +
 	"\x05realm\x18\x01 \x01(\tR\x05realm\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12'\n" +
@@ -960,12 +1578,45 @@ const file_realmlogv1_maintenance_proto_rawDesc = "" +
 	"\vparent_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"parentTime\x12,\n" +
 	"\x06copies\x18\x05 \x03(\v2\x14.realmlog.v1.LogCopyR\x06copies\x12!\n" +
-	"\fuses_archive\x18\x06 \x01(\bR\vusesArchive\"i\n" +
+	"\fuses_archive\x18\x06 \x01(\bR\vusesArchive\x12,\n" +
+	"\x04logs\x18\a \x03(\v2\x18.realmlog.v1.RestoredLogR\x04logs\x122\n" +
+	"\aomitted\x18\b \x03(\v2\x18.realmlog.v1.RestoredLogR\aomitted\"U\n" +
+	"\vRestoredLog\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x16\n" +
+	"\x06source\x18\x03 \x01(\tR\x06source\"i\n" +
 	"\aLogCopy\x12\x14\n" +
 	"\x05realm\x18\x01 \x01(\tR\x05realm\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05state\x18\x03 \x01(\tR\x05state\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail\"=\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\"Y\n" +
+	"\x0ePromoteRequest\x12\x18\n" +
+	"\aplanned\x18\x01 \x01(\bR\aplanned\x12\x14\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\x12\x17\n" +
+	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"\xbb\x02\n" +
+	"\tPromotion\x12\x14\n" +
+	"\x05realm\x18\x01 \x01(\tR\x05realm\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12'\n" +
+	"\x0fparent_position\x18\x03 \x01(\x04R\x0eparentPosition\x12;\n" +
+	"\vparent_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"parentTime\x12\x1f\n" +
+	"\vis_lossless\x18\x05 \x01(\bR\n" +
+	"isLossless\x12\x1f\n" +
+	"\vis_complete\x18\x06 \x01(\bR\n" +
+	"isComplete\x12,\n" +
+	"\x04logs\x18\a \x03(\v2\x18.realmlog.v1.RestoredLogR\x04logs\x122\n" +
+	"\aomitted\x18\b \x03(\v2\x18.realmlog.v1.RestoredLogR\aomitted\"\x98\x01\n" +
+	"\x0eRecoverRequest\x12#\n" +
+	"\rignore_copies\x18\x01 \x03(\tR\fignoreCopies\x12%\n" +
+	"\x0eignore_archive\x18\x02 \x01(\bR\rignoreArchive\x12!\n" +
+	"\faccept_clock\x18\x03 \x01(\bR\vacceptClock\x12\x17\n" +
+	"\adry_run\x18\x04 \x01(\bR\x06dryRun\"\xa8\x01\n" +
+	"\bRecovery\x12:\n" +
+	"\vincarnation\x18\x01 \x01(\v2\x18.realmlog.v1.IncarnationR\vincarnation\x12\x18\n" +
+	"\amembers\x18\x02 \x03(\tR\amembers\x12%\n" +
+	"\x0eabsent_members\x18\x03 \x03(\tR\rabsentMembers\x12\x1f\n" +
+	"\vis_complete\x18\x04 \x01(\bR\n" +
+	"isComplete\"=\n" +
 	"\fFenceRequest\x12\x14\n" +
 	"\x05realm\x18\x01 \x01(\tR\x05realm\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"]\n" +
@@ -977,7 +1628,12 @@ const file_realmlogv1_maintenance_proto_rawDesc = "" +
 	"\x05realm\x18\x01 \x01(\tR\x05realm\x12\x18\n" +
 	"\aarchive\x18\x02 \x01(\tR\aarchive\x12)\n" +
 	"\x10archive_position\x18\x03 \x01(\x04R\x0farchivePosition\x12'\n" +
-	"\x0fshared_position\x18\x04 \x01(\x04R\x0esharedPosition\"9\n" +
+	"\x0fshared_position\x18\x04 \x01(\x04R\x0esharedPosition\"\x1b\n" +
+	"\x19AcceptBareVersionsRequest\"^\n" +
+	"\x15BareVersionAcceptance\x12\x14\n" +
+	"\x05realm\x18\x01 \x01(\tR\x05realm\x12\x18\n" +
+	"\ahistory\x18\x02 \x01(\x06R\ahistory\x12\x15\n" +
+	"\x06is_new\x18\x03 \x01(\bR\x05isNew\"9\n" +
 	"\rRetireRequest\x12\x14\n" +
 	"\x05realm\x18\x01 \x01(\tR\x05realm\x12\x12\n" +
 	"\x04undo\x18\x02 \x01(\bR\x04undo\"X\n" +
@@ -985,16 +1641,26 @@ const file_realmlogv1_maintenance_proto_rawDesc = "" +
 	"Retirement\x12\x14\n" +
 	"\x05realm\x18\x01 \x01(\tR\x05realm\x12\x18\n" +
 	"\aretired\x18\x02 \x01(\bR\aretired\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition2\xc7\x04\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"9\n" +
+	"\x14RepairArchiveRequest\x12!\n" +
+	"\fdeclare_lost\x18\x01 \x01(\bR\vdeclareLost\"|\n" +
+	"\rArchiveRepair\x12\x1c\n" +
+	"\tcommitted\x18\x01 \x01(\bR\tcommitted\x12'\n" +
+	"\x0frefilled_events\x18\x02 \x01(\x04R\x0erefilledEvents\x12$\n" +
+	"\x04gaps\x18\x03 \x03(\v2\x10.realmlog.v1.GapR\x04gaps2\xf8\x06\n" +
 	"\vMaintenance\x12?\n" +
 	"\x06Verify\x12\x1a.realmlog.v1.VerifyRequest\x1a\x19.realmlog.v1.VerifyReport\x12@\n" +
 	"\x06Backup\x12\x1a.realmlog.v1.BackupRequest\x1a\x18.realmlog.v1.BackupChunk0\x01\x12X\n" +
 	"\x12CheckRestoreTarget\x12&.realmlog.v1.CheckRestoreTargetRequest\x1a\x1a.realmlog.v1.RestoreTarget\x12@\n" +
 	"\aRestore\x12\x19.realmlog.v1.RestoreChunk\x1a\x18.realmlog.v1.Incarnation(\x01\x12D\n" +
-	"\vPlanRestore\x12\x19.realmlog.v1.RestoreChunk\x1a\x18.realmlog.v1.Incarnation(\x01\x12B\n" +
+	"\vPlanRestore\x12\x19.realmlog.v1.RestoreChunk\x1a\x18.realmlog.v1.Incarnation(\x01\x12>\n" +
+	"\aPromote\x12\x1b.realmlog.v1.PromoteRequest\x1a\x16.realmlog.v1.Promotion\x12=\n" +
+	"\aRecover\x12\x1b.realmlog.v1.RecoverRequest\x1a\x15.realmlog.v1.Recovery\x12B\n" +
 	"\vFenceMirror\x12\x19.realmlog.v1.FenceRequest\x1a\x18.realmlog.v1.Incarnation\x12K\n" +
-	"\vResolveFork\x12\x1f.realmlog.v1.ResolveForkRequest\x1a\x1b.realmlog.v1.ForkResolution\x12B\n" +
-	"\vRetireRealm\x12\x1a.realmlog.v1.RetireRequest\x1a\x17.realmlog.v1.RetirementB,Z*github.com/kolvana/realmlog/api/realmlogv1b\x06proto3"
+	"\vResolveFork\x12\x1f.realmlog.v1.ResolveForkRequest\x1a\x1b.realmlog.v1.ForkResolution\x12`\n" +
+	"\x12AcceptBareVersions\x12&.realmlog.v1.AcceptBareVersionsRequest\x1a\".realmlog.v1.BareVersionAcceptance\x12B\n" +
+	"\vRetireRealm\x12\x1a.realmlog.v1.RetireRequest\x1a\x17.realmlog.v1.Retirement\x12N\n" +
+	"\rRepairArchive\x12!.realmlog.v1.RepairArchiveRequest\x1a\x1a.realmlog.v1.ArchiveRepairB,Z*github.com/kolvana/realmlog/api/realmlogv1b\x06proto3"
 
 var (
 	file_realmlogv1_maintenance_proto_rawDescOnce sync.Once
@@ -1008,7 +1674,7 @@ func file_realmlogv1_maintenance_proto_rawDescGZIP() []byte {
 	return file_realmlogv1_maintenance_proto_rawDescData
 }
 
-var file_realmlogv1_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_realmlogv1_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_realmlogv1_maintenance_proto_goTypes = []any{
 	(*VerifyRequest)(nil),             // 0: realmlog.v1.VerifyRequest
 	(*VerifyReport)(nil),              // 1: realmlog.v1.VerifyReport
@@ -1019,39 +1685,64 @@ var file_realmlogv1_maintenance_proto_goTypes = []any{
 	(*RestoreTarget)(nil),             // 6: realmlog.v1.RestoreTarget
 	(*RestoreChunk)(nil),              // 7: realmlog.v1.RestoreChunk
 	(*Incarnation)(nil),               // 8: realmlog.v1.Incarnation
-	(*LogCopy)(nil),                   // 9: realmlog.v1.LogCopy
-	(*FenceRequest)(nil),              // 10: realmlog.v1.FenceRequest
-	(*ResolveForkRequest)(nil),        // 11: realmlog.v1.ResolveForkRequest
-	(*ForkResolution)(nil),            // 12: realmlog.v1.ForkResolution
-	(*RetireRequest)(nil),             // 13: realmlog.v1.RetireRequest
-	(*Retirement)(nil),                // 14: realmlog.v1.Retirement
-	(*timestamppb.Timestamp)(nil),     // 15: google.protobuf.Timestamp
+	(*RestoredLog)(nil),               // 9: realmlog.v1.RestoredLog
+	(*LogCopy)(nil),                   // 10: realmlog.v1.LogCopy
+	(*PromoteRequest)(nil),            // 11: realmlog.v1.PromoteRequest
+	(*Promotion)(nil),                 // 12: realmlog.v1.Promotion
+	(*RecoverRequest)(nil),            // 13: realmlog.v1.RecoverRequest
+	(*Recovery)(nil),                  // 14: realmlog.v1.Recovery
+	(*FenceRequest)(nil),              // 15: realmlog.v1.FenceRequest
+	(*ResolveForkRequest)(nil),        // 16: realmlog.v1.ResolveForkRequest
+	(*ForkResolution)(nil),            // 17: realmlog.v1.ForkResolution
+	(*AcceptBareVersionsRequest)(nil), // 18: realmlog.v1.AcceptBareVersionsRequest
+	(*BareVersionAcceptance)(nil),     // 19: realmlog.v1.BareVersionAcceptance
+	(*RetireRequest)(nil),             // 20: realmlog.v1.RetireRequest
+	(*Retirement)(nil),                // 21: realmlog.v1.Retirement
+	(*RepairArchiveRequest)(nil),      // 22: realmlog.v1.RepairArchiveRequest
+	(*ArchiveRepair)(nil),             // 23: realmlog.v1.ArchiveRepair
+	(*timestamppb.Timestamp)(nil),     // 24: google.protobuf.Timestamp
+	(*Gap)(nil),                       // 25: realmlog.v1.Gap
 }
 var file_realmlogv1_maintenance_proto_depIdxs = []int32{
 	2,  // 0: realmlog.v1.VerifyReport.logs:type_name -> realmlog.v1.LogReport
-	15, // 1: realmlog.v1.Incarnation.parent_time:type_name -> google.protobuf.Timestamp
-	9,  // 2: realmlog.v1.Incarnation.copies:type_name -> realmlog.v1.LogCopy
-	0,  // 3: realmlog.v1.Maintenance.Verify:input_type -> realmlog.v1.VerifyRequest
-	3,  // 4: realmlog.v1.Maintenance.Backup:input_type -> realmlog.v1.BackupRequest
-	5,  // 5: realmlog.v1.Maintenance.CheckRestoreTarget:input_type -> realmlog.v1.CheckRestoreTargetRequest
-	7,  // 6: realmlog.v1.Maintenance.Restore:input_type -> realmlog.v1.RestoreChunk
-	7,  // 7: realmlog.v1.Maintenance.PlanRestore:input_type -> realmlog.v1.RestoreChunk
-	10, // 8: realmlog.v1.Maintenance.FenceMirror:input_type -> realmlog.v1.FenceRequest
-	11, // 9: realmlog.v1.Maintenance.ResolveFork:input_type -> realmlog.v1.ResolveForkRequest
-	13, // 10: realmlog.v1.Maintenance.RetireRealm:input_type -> realmlog.v1.RetireRequest
-	1,  // 11: realmlog.v1.Maintenance.Verify:output_type -> realmlog.v1.VerifyReport
-	4,  // 12: realmlog.v1.Maintenance.Backup:output_type -> realmlog.v1.BackupChunk
-	6,  // 13: realmlog.v1.Maintenance.CheckRestoreTarget:output_type -> realmlog.v1.RestoreTarget
-	8,  // 14: realmlog.v1.Maintenance.Restore:output_type -> realmlog.v1.Incarnation
-	8,  // 15: realmlog.v1.Maintenance.PlanRestore:output_type -> realmlog.v1.Incarnation
-	8,  // 16: realmlog.v1.Maintenance.FenceMirror:output_type -> realmlog.v1.Incarnation
-	12, // 17: realmlog.v1.Maintenance.ResolveFork:output_type -> realmlog.v1.ForkResolution
-	14, // 18: realmlog.v1.Maintenance.RetireRealm:output_type -> realmlog.v1.Retirement
-	11, // [11:19] is the sub-list for method output_type
-	3,  // [3:11] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	24, // 1: realmlog.v1.Incarnation.parent_time:type_name -> google.protobuf.Timestamp
+	10, // 2: realmlog.v1.Incarnation.copies:type_name -> realmlog.v1.LogCopy
+	9,  // 3: realmlog.v1.Incarnation.logs:type_name -> realmlog.v1.RestoredLog
+	9,  // 4: realmlog.v1.Incarnation.omitted:type_name -> realmlog.v1.RestoredLog
+	24, // 5: realmlog.v1.Promotion.parent_time:type_name -> google.protobuf.Timestamp
+	9,  // 6: realmlog.v1.Promotion.logs:type_name -> realmlog.v1.RestoredLog
+	9,  // 7: realmlog.v1.Promotion.omitted:type_name -> realmlog.v1.RestoredLog
+	8,  // 8: realmlog.v1.Recovery.incarnation:type_name -> realmlog.v1.Incarnation
+	25, // 9: realmlog.v1.ArchiveRepair.gaps:type_name -> realmlog.v1.Gap
+	0,  // 10: realmlog.v1.Maintenance.Verify:input_type -> realmlog.v1.VerifyRequest
+	3,  // 11: realmlog.v1.Maintenance.Backup:input_type -> realmlog.v1.BackupRequest
+	5,  // 12: realmlog.v1.Maintenance.CheckRestoreTarget:input_type -> realmlog.v1.CheckRestoreTargetRequest
+	7,  // 13: realmlog.v1.Maintenance.Restore:input_type -> realmlog.v1.RestoreChunk
+	7,  // 14: realmlog.v1.Maintenance.PlanRestore:input_type -> realmlog.v1.RestoreChunk
+	11, // 15: realmlog.v1.Maintenance.Promote:input_type -> realmlog.v1.PromoteRequest
+	13, // 16: realmlog.v1.Maintenance.Recover:input_type -> realmlog.v1.RecoverRequest
+	15, // 17: realmlog.v1.Maintenance.FenceMirror:input_type -> realmlog.v1.FenceRequest
+	16, // 18: realmlog.v1.Maintenance.ResolveFork:input_type -> realmlog.v1.ResolveForkRequest
+	18, // 19: realmlog.v1.Maintenance.AcceptBareVersions:input_type -> realmlog.v1.AcceptBareVersionsRequest
+	20, // 20: realmlog.v1.Maintenance.RetireRealm:input_type -> realmlog.v1.RetireRequest
+	22, // 21: realmlog.v1.Maintenance.RepairArchive:input_type -> realmlog.v1.RepairArchiveRequest
+	1,  // 22: realmlog.v1.Maintenance.Verify:output_type -> realmlog.v1.VerifyReport
+	4,  // 23: realmlog.v1.Maintenance.Backup:output_type -> realmlog.v1.BackupChunk
+	6,  // 24: realmlog.v1.Maintenance.CheckRestoreTarget:output_type -> realmlog.v1.RestoreTarget
+	8,  // 25: realmlog.v1.Maintenance.Restore:output_type -> realmlog.v1.Incarnation
+	8,  // 26: realmlog.v1.Maintenance.PlanRestore:output_type -> realmlog.v1.Incarnation
+	12, // 27: realmlog.v1.Maintenance.Promote:output_type -> realmlog.v1.Promotion
+	14, // 28: realmlog.v1.Maintenance.Recover:output_type -> realmlog.v1.Recovery
+	8,  // 29: realmlog.v1.Maintenance.FenceMirror:output_type -> realmlog.v1.Incarnation
+	17, // 30: realmlog.v1.Maintenance.ResolveFork:output_type -> realmlog.v1.ForkResolution
+	19, // 31: realmlog.v1.Maintenance.AcceptBareVersions:output_type -> realmlog.v1.BareVersionAcceptance
+	21, // 32: realmlog.v1.Maintenance.RetireRealm:output_type -> realmlog.v1.Retirement
+	23, // 33: realmlog.v1.Maintenance.RepairArchive:output_type -> realmlog.v1.ArchiveRepair
+	22, // [22:34] is the sub-list for method output_type
+	10, // [10:22] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_realmlogv1_maintenance_proto_init() }
@@ -1059,13 +1750,14 @@ func file_realmlogv1_maintenance_proto_init() {
 	if File_realmlogv1_maintenance_proto != nil {
 		return
 	}
+	file_realmlogv1_store_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_realmlogv1_maintenance_proto_rawDesc), len(file_realmlogv1_maintenance_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -24,9 +24,13 @@ const (
 	Maintenance_CheckRestoreTarget_FullMethodName = "/realmlog.v1.Maintenance/CheckRestoreTarget"
 	Maintenance_Restore_FullMethodName            = "/realmlog.v1.Maintenance/Restore"
 	Maintenance_PlanRestore_FullMethodName        = "/realmlog.v1.Maintenance/PlanRestore"
+	Maintenance_Promote_FullMethodName            = "/realmlog.v1.Maintenance/Promote"
+	Maintenance_Recover_FullMethodName            = "/realmlog.v1.Maintenance/Recover"
 	Maintenance_FenceMirror_FullMethodName        = "/realmlog.v1.Maintenance/FenceMirror"
 	Maintenance_ResolveFork_FullMethodName        = "/realmlog.v1.Maintenance/ResolveFork"
+	Maintenance_AcceptBareVersions_FullMethodName = "/realmlog.v1.Maintenance/AcceptBareVersions"
 	Maintenance_RetireRealm_FullMethodName        = "/realmlog.v1.Maintenance/RetireRealm"
+	Maintenance_RepairArchive_FullMethodName      = "/realmlog.v1.Maintenance/RepairArchive"
 )
 
 // MaintenanceClient is the client API for Maintenance service.
@@ -45,9 +49,14 @@ type MaintenanceClient interface {
 	Restore(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[RestoreChunk, Incarnation], error)
 	// PlanRestore is Restore with dry_run. It is a method because an older node would ignore a field.
 	PlanRestore(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[RestoreChunk, Incarnation], error)
+	Promote(ctx context.Context, in *PromoteRequest, opts ...grpc.CallOption) (*Promotion, error)
+	Recover(ctx context.Context, in *RecoverRequest, opts ...grpc.CallOption) (*Recovery, error)
 	FenceMirror(ctx context.Context, in *FenceRequest, opts ...grpc.CallOption) (*Incarnation, error)
 	ResolveFork(ctx context.Context, in *ResolveForkRequest, opts ...grpc.CallOption) (*ForkResolution, error)
+	AcceptBareVersions(ctx context.Context, in *AcceptBareVersionsRequest, opts ...grpc.CallOption) (*BareVersionAcceptance, error)
 	RetireRealm(ctx context.Context, in *RetireRequest, opts ...grpc.CallOption) (*Retirement, error)
+	// RepairArchive must be sent to the leader.
+	RepairArchive(ctx context.Context, in *RepairArchiveRequest, opts ...grpc.CallOption) (*ArchiveRepair, error)
 }
 
 type maintenanceClient struct {
@@ -123,6 +132,26 @@ func (c *maintenanceClient) PlanRestore(ctx context.Context, opts ...grpc.CallOp
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Maintenance_PlanRestoreClient = grpc.ClientStreamingClient[RestoreChunk, Incarnation]
 
+func (c *maintenanceClient) Promote(ctx context.Context, in *PromoteRequest, opts ...grpc.CallOption) (*Promotion, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Promotion)
+	err := c.cc.Invoke(ctx, Maintenance_Promote_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *maintenanceClient) Recover(ctx context.Context, in *RecoverRequest, opts ...grpc.CallOption) (*Recovery, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Recovery)
+	err := c.cc.Invoke(ctx, Maintenance_Recover_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *maintenanceClient) FenceMirror(ctx context.Context, in *FenceRequest, opts ...grpc.CallOption) (*Incarnation, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Incarnation)
@@ -143,10 +172,30 @@ func (c *maintenanceClient) ResolveFork(ctx context.Context, in *ResolveForkRequ
 	return out, nil
 }
 
+func (c *maintenanceClient) AcceptBareVersions(ctx context.Context, in *AcceptBareVersionsRequest, opts ...grpc.CallOption) (*BareVersionAcceptance, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(BareVersionAcceptance)
+	err := c.cc.Invoke(ctx, Maintenance_AcceptBareVersions_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *maintenanceClient) RetireRealm(ctx context.Context, in *RetireRequest, opts ...grpc.CallOption) (*Retirement, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Retirement)
 	err := c.cc.Invoke(ctx, Maintenance_RetireRealm_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *maintenanceClient) RepairArchive(ctx context.Context, in *RepairArchiveRequest, opts ...grpc.CallOption) (*ArchiveRepair, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ArchiveRepair)
+	err := c.cc.Invoke(ctx, Maintenance_RepairArchive_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -169,9 +218,14 @@ type MaintenanceServer interface {
 	Restore(grpc.ClientStreamingServer[RestoreChunk, Incarnation]) error
 	// PlanRestore is Restore with dry_run. It is a method because an older node would ignore a field.
 	PlanRestore(grpc.ClientStreamingServer[RestoreChunk, Incarnation]) error
+	Promote(context.Context, *PromoteRequest) (*Promotion, error)
+	Recover(context.Context, *RecoverRequest) (*Recovery, error)
 	FenceMirror(context.Context, *FenceRequest) (*Incarnation, error)
 	ResolveFork(context.Context, *ResolveForkRequest) (*ForkResolution, error)
+	AcceptBareVersions(context.Context, *AcceptBareVersionsRequest) (*BareVersionAcceptance, error)
 	RetireRealm(context.Context, *RetireRequest) (*Retirement, error)
+	// RepairArchive must be sent to the leader.
+	RepairArchive(context.Context, *RepairArchiveRequest) (*ArchiveRepair, error)
 	mustEmbedUnimplementedMaintenanceServer()
 }
 
@@ -197,14 +251,26 @@ func (UnimplementedMaintenanceServer) Restore(grpc.ClientStreamingServer[Restore
 func (UnimplementedMaintenanceServer) PlanRestore(grpc.ClientStreamingServer[RestoreChunk, Incarnation]) error {
 	return status.Error(codes.Unimplemented, "method PlanRestore not implemented")
 }
+func (UnimplementedMaintenanceServer) Promote(context.Context, *PromoteRequest) (*Promotion, error) {
+	return nil, status.Error(codes.Unimplemented, "method Promote not implemented")
+}
+func (UnimplementedMaintenanceServer) Recover(context.Context, *RecoverRequest) (*Recovery, error) {
+	return nil, status.Error(codes.Unimplemented, "method Recover not implemented")
+}
 func (UnimplementedMaintenanceServer) FenceMirror(context.Context, *FenceRequest) (*Incarnation, error) {
 	return nil, status.Error(codes.Unimplemented, "method FenceMirror not implemented")
 }
 func (UnimplementedMaintenanceServer) ResolveFork(context.Context, *ResolveForkRequest) (*ForkResolution, error) {
 	return nil, status.Error(codes.Unimplemented, "method ResolveFork not implemented")
 }
+func (UnimplementedMaintenanceServer) AcceptBareVersions(context.Context, *AcceptBareVersionsRequest) (*BareVersionAcceptance, error) {
+	return nil, status.Error(codes.Unimplemented, "method AcceptBareVersions not implemented")
+}
 func (UnimplementedMaintenanceServer) RetireRealm(context.Context, *RetireRequest) (*Retirement, error) {
 	return nil, status.Error(codes.Unimplemented, "method RetireRealm not implemented")
+}
+func (UnimplementedMaintenanceServer) RepairArchive(context.Context, *RepairArchiveRequest) (*ArchiveRepair, error) {
+	return nil, status.Error(codes.Unimplemented, "method RepairArchive not implemented")
 }
 func (UnimplementedMaintenanceServer) mustEmbedUnimplementedMaintenanceServer() {}
 func (UnimplementedMaintenanceServer) testEmbeddedByValue()                     {}
@@ -288,6 +354,42 @@ func _Maintenance_PlanRestore_Handler(srv interface{}, stream grpc.ServerStream)
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Maintenance_PlanRestoreServer = grpc.ClientStreamingServer[RestoreChunk, Incarnation]
 
+func _Maintenance_Promote_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PromoteRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MaintenanceServer).Promote(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Maintenance_Promote_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MaintenanceServer).Promote(ctx, req.(*PromoteRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Maintenance_Recover_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RecoverRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MaintenanceServer).Recover(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Maintenance_Recover_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MaintenanceServer).Recover(ctx, req.(*RecoverRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Maintenance_FenceMirror_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(FenceRequest)
 	if err := dec(in); err != nil {
@@ -324,6 +426,24 @@ func _Maintenance_ResolveFork_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Maintenance_AcceptBareVersions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AcceptBareVersionsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MaintenanceServer).AcceptBareVersions(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Maintenance_AcceptBareVersions_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MaintenanceServer).AcceptBareVersions(ctx, req.(*AcceptBareVersionsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Maintenance_RetireRealm_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RetireRequest)
 	if err := dec(in); err != nil {
@@ -338,6 +458,24 @@ func _Maintenance_RetireRealm_Handler(srv interface{}, ctx context.Context, dec 
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(MaintenanceServer).RetireRealm(ctx, req.(*RetireRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Maintenance_RepairArchive_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RepairArchiveRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MaintenanceServer).RepairArchive(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Maintenance_RepairArchive_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MaintenanceServer).RepairArchive(ctx, req.(*RepairArchiveRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -358,6 +496,14 @@ var Maintenance_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Maintenance_CheckRestoreTarget_Handler,
 		},
 		{
+			MethodName: "Promote",
+			Handler:    _Maintenance_Promote_Handler,
+		},
+		{
+			MethodName: "Recover",
+			Handler:    _Maintenance_Recover_Handler,
+		},
+		{
 			MethodName: "FenceMirror",
 			Handler:    _Maintenance_FenceMirror_Handler,
 		},
@@ -366,8 +512,16 @@ var Maintenance_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Maintenance_ResolveFork_Handler,
 		},
 		{
+			MethodName: "AcceptBareVersions",
+			Handler:    _Maintenance_AcceptBareVersions_Handler,
+		},
+		{
 			MethodName: "RetireRealm",
 			Handler:    _Maintenance_RetireRealm_Handler,
+		},
+		{
+			MethodName: "RepairArchive",
+			Handler:    _Maintenance_RepairArchive_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

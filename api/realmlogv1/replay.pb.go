@@ -213,8 +213,9 @@ type PlannedLog struct {
 	Realm         string          `protobuf:"bytes,2,opt,name=realm,proto3" json:"realm,omitempty"`
 	FirstPosition uint64          `protobuf:"varint,3,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`
 	Lineage       []*HistoryStart `protobuf:"bytes,4,rep,name=lineage,proto3" json:"lineage,omitempty"`
-	// The members that store the planned positions. Empty means all.
-	Nodes         []string `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// The members that store the planned positions before later_holders. Empty means all.
+	Nodes         []string          `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	LaterHolders  []*PlannedHolders `protobuf:"bytes,6,rep,name=later_holders,json=laterHolders,proto3" json:"later_holders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -284,6 +285,66 @@ func (x *PlannedLog) GetNodes() []string {
 	return nil
 }
 
+func (x *PlannedLog) GetLaterHolders() []*PlannedHolders {
+	if x != nil {
+		return x.LaterHolders
+	}
+	return nil
+}
+
+// PlannedHolders replaces the nodes of a log from first_position.
+type PlannedHolders struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstPosition uint64                 `protobuf:"varint,1,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`
+	Nodes         []string               `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlannedHolders) Reset() {
+	*x = PlannedHolders{}
+	mi := &file_realmlogv1_replay_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlannedHolders) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlannedHolders) ProtoMessage() {}
+
+func (x *PlannedHolders) ProtoReflect() protoreflect.Message {
+	mi := &file_realmlogv1_replay_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlannedHolders.ProtoReflect.Descriptor instead.
+func (*PlannedHolders) Descriptor() ([]byte, []int) {
+	return file_realmlogv1_replay_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PlannedHolders) GetFirstPosition() uint64 {
+	if x != nil {
+		return x.FirstPosition
+	}
+	return 0
+}
+
+func (x *PlannedHolders) GetNodes() []string {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
 type HistoryStart struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	History       uint64                 `protobuf:"fixed64,1,opt,name=history,proto3" json:"history,omitempty"`
@@ -294,7 +355,7 @@ type HistoryStart struct {
 
 func (x *HistoryStart) Reset() {
 	*x = HistoryStart{}
-	mi := &file_realmlogv1_replay_proto_msgTypes[3]
+	mi := &file_realmlogv1_replay_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -306,7 +367,7 @@ func (x *HistoryStart) String() string {
 func (*HistoryStart) ProtoMessage() {}
 
 func (x *HistoryStart) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_replay_proto_msgTypes[3]
+	mi := &file_realmlogv1_replay_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -319,7 +380,7 @@ func (x *HistoryStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryStart.ProtoReflect.Descriptor instead.
 func (*HistoryStart) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_replay_proto_rawDescGZIP(), []int{3}
+	return file_realmlogv1_replay_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *HistoryStart) GetHistory() uint64 {
@@ -345,14 +406,16 @@ type FetchGroupRequest struct {
 	// The history of the event at last_position.
 	History uint64 `protobuf:"fixed64,4,opt,name=history,proto3" json:"history,omitempty"`
 	// The encodings that the client decodes. docs/internals/replay.md describes them.
-	Encodings     []string `protobuf:"bytes,5,rep,name=encodings,proto3" json:"encodings,omitempty"`
+	Encodings []string `protobuf:"bytes,5,rep,name=encodings,proto3" json:"encodings,omitempty"`
+	// Up to 255 more ranges, of any logs.
+	Further       []*FurtherRange `protobuf:"bytes,6,rep,name=further,proto3" json:"further,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FetchGroupRequest) Reset() {
 	*x = FetchGroupRequest{}
-	mi := &file_realmlogv1_replay_proto_msgTypes[4]
+	mi := &file_realmlogv1_replay_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -364,7 +427,7 @@ func (x *FetchGroupRequest) String() string {
 func (*FetchGroupRequest) ProtoMessage() {}
 
 func (x *FetchGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_replay_proto_msgTypes[4]
+	mi := &file_realmlogv1_replay_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -377,7 +440,7 @@ func (x *FetchGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchGroupRequest.ProtoReflect.Descriptor instead.
 func (*FetchGroupRequest) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_replay_proto_rawDescGZIP(), []int{4}
+	return file_realmlogv1_replay_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FetchGroupRequest) GetSelection() *ReadEventsRequest {
@@ -415,20 +478,100 @@ func (x *FetchGroupRequest) GetEncodings() []string {
 	return nil
 }
 
+func (x *FetchGroupRequest) GetFurther() []*FurtherRange {
+	if x != nil {
+		return x.Further
+	}
+	return nil
+}
+
+// FurtherRange has the fields of a FetchGroupRequest.
+type FurtherRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Selection     *ReadEventsRequest     `protobuf:"bytes,1,opt,name=selection,proto3" json:"selection,omitempty"`
+	FirstPosition uint64                 `protobuf:"varint,2,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`
+	LastPosition  uint64                 `protobuf:"varint,3,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`
+	History       uint64                 `protobuf:"fixed64,4,opt,name=history,proto3" json:"history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FurtherRange) Reset() {
+	*x = FurtherRange{}
+	mi := &file_realmlogv1_replay_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FurtherRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FurtherRange) ProtoMessage() {}
+
+func (x *FurtherRange) ProtoReflect() protoreflect.Message {
+	mi := &file_realmlogv1_replay_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FurtherRange.ProtoReflect.Descriptor instead.
+func (*FurtherRange) Descriptor() ([]byte, []int) {
+	return file_realmlogv1_replay_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *FurtherRange) GetSelection() *ReadEventsRequest {
+	if x != nil {
+		return x.Selection
+	}
+	return nil
+}
+
+func (x *FurtherRange) GetFirstPosition() uint64 {
+	if x != nil {
+		return x.FirstPosition
+	}
+	return 0
+}
+
+func (x *FurtherRange) GetLastPosition() uint64 {
+	if x != nil {
+		return x.LastPosition
+	}
+	return 0
+}
+
+func (x *FurtherRange) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
 // BlockGroup has every selected event from the first requested position to last_position.
 // It can have further events that the user may read, which the client omits.
 type BlockGroup struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Encoding      string                 `protobuf:"bytes,1,opt,name=encoding,proto3" json:"encoding,omitempty"`
-	LastPosition  uint64                 `protobuf:"varint,2,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`
-	Data          []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Encoding     string                 `protobuf:"bytes,1,opt,name=encoding,proto3" json:"encoding,omitempty"`
+	LastPosition uint64                 `protobuf:"varint,2,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`
+	Data         []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	// The history of the event at last_position, if that is beyond the requested range, or else 0.
+	History uint64 `protobuf:"fixed64,4,opt,name=history,proto3" json:"history,omitempty"`
+	// The groups of the leading further ranges of the request, possibly of none. They have no further groups.
+	Further       []*BlockGroup `protobuf:"bytes,5,rep,name=further,proto3" json:"further,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BlockGroup) Reset() {
 	*x = BlockGroup{}
-	mi := &file_realmlogv1_replay_proto_msgTypes[5]
+	mi := &file_realmlogv1_replay_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -440,7 +583,7 @@ func (x *BlockGroup) String() string {
 func (*BlockGroup) ProtoMessage() {}
 
 func (x *BlockGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_replay_proto_msgTypes[5]
+	mi := &file_realmlogv1_replay_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -453,7 +596,7 @@ func (x *BlockGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockGroup.ProtoReflect.Descriptor instead.
 func (*BlockGroup) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_replay_proto_rawDescGZIP(), []int{5}
+	return file_realmlogv1_replay_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BlockGroup) GetEncoding() string {
@@ -473,6 +616,20 @@ func (x *BlockGroup) GetLastPosition() uint64 {
 func (x *BlockGroup) GetData() []byte {
 	if x != nil {
 		return x.Data
+	}
+	return nil
+}
+
+func (x *BlockGroup) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
+func (x *BlockGroup) GetFurther() []*BlockGroup {
+	if x != nil {
+		return x.Further
 	}
 	return nil
 }
@@ -500,28 +657,40 @@ const file_realmlogv1_replay_proto_rawDesc = "" +
 	"\ahistory\x18\x06 \x01(\x06R\ahistory\x121\n" +
 	"\x06mirror\x18\a \x01(\v2\x19.realmlog.v1.MirrorStatusR\x06mirror\x12\x14\n" +
 	"\x05token\x18\b \x01(\tR\x05token\x12\x12\n" +
-	"\x04head\x18\t \x01(\x04R\x04head\"\xa8\x01\n" +
+	"\x04head\x18\t \x01(\x04R\x04head\"\xea\x01\n" +
 	"\n" +
 	"PlannedLog\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05realm\x18\x02 \x01(\tR\x05realm\x12%\n" +
 	"\x0efirst_position\x18\x03 \x01(\x04R\rfirstPosition\x123\n" +
 	"\alineage\x18\x04 \x03(\v2\x19.realmlog.v1.HistoryStartR\alineage\x12\x14\n" +
-	"\x05nodes\x18\x05 \x03(\tR\x05nodes\"O\n" +
+	"\x05nodes\x18\x05 \x03(\tR\x05nodes\x12@\n" +
+	"\rlater_holders\x18\x06 \x03(\v2\x1b.realmlog.v1.PlannedHoldersR\flaterHolders\"M\n" +
+	"\x0ePlannedHolders\x12%\n" +
+	"\x0efirst_position\x18\x01 \x01(\x04R\rfirstPosition\x12\x14\n" +
+	"\x05nodes\x18\x02 \x03(\tR\x05nodes\"O\n" +
 	"\fHistoryStart\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12%\n" +
-	"\x0efirst_position\x18\x02 \x01(\x04R\rfirstPosition\"\xd5\x01\n" +
+	"\x0efirst_position\x18\x02 \x01(\x04R\rfirstPosition\"\x8a\x02\n" +
 	"\x11FetchGroupRequest\x12<\n" +
 	"\tselection\x18\x01 \x01(\v2\x1e.realmlog.v1.ReadEventsRequestR\tselection\x12%\n" +
 	"\x0efirst_position\x18\x02 \x01(\x04R\rfirstPosition\x12#\n" +
 	"\rlast_position\x18\x03 \x01(\x04R\flastPosition\x12\x18\n" +
 	"\ahistory\x18\x04 \x01(\x06R\ahistory\x12\x1c\n" +
-	"\tencodings\x18\x05 \x03(\tR\tencodings\"a\n" +
+	"\tencodings\x18\x05 \x03(\tR\tencodings\x123\n" +
+	"\afurther\x18\x06 \x03(\v2\x19.realmlog.v1.FurtherRangeR\afurther\"\xb2\x01\n" +
+	"\fFurtherRange\x12<\n" +
+	"\tselection\x18\x01 \x01(\v2\x1e.realmlog.v1.ReadEventsRequestR\tselection\x12%\n" +
+	"\x0efirst_position\x18\x02 \x01(\x04R\rfirstPosition\x12#\n" +
+	"\rlast_position\x18\x03 \x01(\x04R\flastPosition\x12\x18\n" +
+	"\ahistory\x18\x04 \x01(\x06R\ahistory\"\xae\x01\n" +
 	"\n" +
 	"BlockGroup\x12\x1a\n" +
 	"\bencoding\x18\x01 \x01(\tR\bencoding\x12#\n" +
 	"\rlast_position\x18\x02 \x01(\x04R\flastPosition\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data2\x96\x01\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\x12\x18\n" +
+	"\ahistory\x18\x04 \x01(\x06R\ahistory\x121\n" +
+	"\afurther\x18\x05 \x03(\v2\x17.realmlog.v1.BlockGroupR\afurther2\x96\x01\n" +
 	"\x06Replay\x12E\n" +
 	"\n" +
 	"PlanReplay\x12\x1e.realmlog.v1.PlanReplayRequest\x1a\x17.realmlog.v1.ReplayPlan\x12E\n" +
@@ -540,32 +709,38 @@ func file_realmlogv1_replay_proto_rawDescGZIP() []byte {
 	return file_realmlogv1_replay_proto_rawDescData
 }
 
-var file_realmlogv1_replay_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_realmlogv1_replay_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_realmlogv1_replay_proto_goTypes = []any{
 	(*PlanReplayRequest)(nil), // 0: realmlog.v1.PlanReplayRequest
 	(*ReplayPlan)(nil),        // 1: realmlog.v1.ReplayPlan
 	(*PlannedLog)(nil),        // 2: realmlog.v1.PlannedLog
-	(*HistoryStart)(nil),      // 3: realmlog.v1.HistoryStart
-	(*FetchGroupRequest)(nil), // 4: realmlog.v1.FetchGroupRequest
-	(*BlockGroup)(nil),        // 5: realmlog.v1.BlockGroup
-	(*ReadEventsRequest)(nil), // 6: realmlog.v1.ReadEventsRequest
-	(*MirrorStatus)(nil),      // 7: realmlog.v1.MirrorStatus
+	(*PlannedHolders)(nil),    // 3: realmlog.v1.PlannedHolders
+	(*HistoryStart)(nil),      // 4: realmlog.v1.HistoryStart
+	(*FetchGroupRequest)(nil), // 5: realmlog.v1.FetchGroupRequest
+	(*FurtherRange)(nil),      // 6: realmlog.v1.FurtherRange
+	(*BlockGroup)(nil),        // 7: realmlog.v1.BlockGroup
+	(*ReadEventsRequest)(nil), // 8: realmlog.v1.ReadEventsRequest
+	(*MirrorStatus)(nil),      // 9: realmlog.v1.MirrorStatus
 }
 var file_realmlogv1_replay_proto_depIdxs = []int32{
-	6, // 0: realmlog.v1.PlanReplayRequest.replay:type_name -> realmlog.v1.ReadEventsRequest
-	2, // 1: realmlog.v1.ReplayPlan.logs:type_name -> realmlog.v1.PlannedLog
-	7, // 2: realmlog.v1.ReplayPlan.mirror:type_name -> realmlog.v1.MirrorStatus
-	3, // 3: realmlog.v1.PlannedLog.lineage:type_name -> realmlog.v1.HistoryStart
-	6, // 4: realmlog.v1.FetchGroupRequest.selection:type_name -> realmlog.v1.ReadEventsRequest
-	0, // 5: realmlog.v1.Replay.PlanReplay:input_type -> realmlog.v1.PlanReplayRequest
-	4, // 6: realmlog.v1.Replay.FetchGroup:input_type -> realmlog.v1.FetchGroupRequest
-	1, // 7: realmlog.v1.Replay.PlanReplay:output_type -> realmlog.v1.ReplayPlan
-	5, // 8: realmlog.v1.Replay.FetchGroup:output_type -> realmlog.v1.BlockGroup
-	7, // [7:9] is the sub-list for method output_type
-	5, // [5:7] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	8,  // 0: realmlog.v1.PlanReplayRequest.replay:type_name -> realmlog.v1.ReadEventsRequest
+	2,  // 1: realmlog.v1.ReplayPlan.logs:type_name -> realmlog.v1.PlannedLog
+	9,  // 2: realmlog.v1.ReplayPlan.mirror:type_name -> realmlog.v1.MirrorStatus
+	4,  // 3: realmlog.v1.PlannedLog.lineage:type_name -> realmlog.v1.HistoryStart
+	3,  // 4: realmlog.v1.PlannedLog.later_holders:type_name -> realmlog.v1.PlannedHolders
+	8,  // 5: realmlog.v1.FetchGroupRequest.selection:type_name -> realmlog.v1.ReadEventsRequest
+	6,  // 6: realmlog.v1.FetchGroupRequest.further:type_name -> realmlog.v1.FurtherRange
+	8,  // 7: realmlog.v1.FurtherRange.selection:type_name -> realmlog.v1.ReadEventsRequest
+	7,  // 8: realmlog.v1.BlockGroup.further:type_name -> realmlog.v1.BlockGroup
+	0,  // 9: realmlog.v1.Replay.PlanReplay:input_type -> realmlog.v1.PlanReplayRequest
+	5,  // 10: realmlog.v1.Replay.FetchGroup:input_type -> realmlog.v1.FetchGroupRequest
+	1,  // 11: realmlog.v1.Replay.PlanReplay:output_type -> realmlog.v1.ReplayPlan
+	7,  // 12: realmlog.v1.Replay.FetchGroup:output_type -> realmlog.v1.BlockGroup
+	11, // [11:13] is the sub-list for method output_type
+	9,  // [9:11] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_realmlogv1_replay_proto_init() }
@@ -580,7 +755,7 @@ func file_realmlogv1_replay_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_realmlogv1_replay_proto_rawDesc), len(file_realmlogv1_replay_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

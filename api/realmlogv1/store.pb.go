@@ -81,6 +81,55 @@ func (Expectation) EnumDescriptor() ([]byte, []int) {
 	return file_realmlogv1_store_proto_rawDescGZIP(), []int{0}
 }
 
+// OnDuplicate decides about an append of which only some events are stored.
+type OnDuplicate int32
+
+const (
+	// The append fails with event_id_conflict.
+	OnDuplicate_ON_DUPLICATE_UNSPECIFIED OnDuplicate = 0
+	// The new events are stored and the others skipped. It requires EXPECTATION_ANY.
+	OnDuplicate_ON_DUPLICATE_SKIP OnDuplicate = 1
+)
+
+// Enum value maps for OnDuplicate.
+var (
+	OnDuplicate_name = map[int32]string{
+		0: "ON_DUPLICATE_UNSPECIFIED",
+		1: "ON_DUPLICATE_SKIP",
+	}
+	OnDuplicate_value = map[string]int32{
+		"ON_DUPLICATE_UNSPECIFIED": 0,
+		"ON_DUPLICATE_SKIP":        1,
+	}
+)
+
+func (x OnDuplicate) Enum() *OnDuplicate {
+	p := new(OnDuplicate)
+	*p = x
+	return p
+}
+
+func (x OnDuplicate) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (OnDuplicate) Descriptor() protoreflect.EnumDescriptor {
+	return file_realmlogv1_store_proto_enumTypes[1].Descriptor()
+}
+
+func (OnDuplicate) Type() protoreflect.EnumType {
+	return &file_realmlogv1_store_proto_enumTypes[1]
+}
+
+func (x OnDuplicate) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use OnDuplicate.Descriptor instead.
+func (OnDuplicate) EnumDescriptor() ([]byte, []int) {
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{1}
+}
+
 type Error struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The same codes as in the HTTP API, such as "wrong_expected_version".
@@ -93,7 +142,11 @@ type Error struct {
 	// The history in which current_version is valid.
 	History uint64 `protobuf:"fixed64,5,opt,name=history,proto3" json:"history,omitempty"`
 	// Set for a "failed_precondition" whose request refers to another history.
-	Lost          *LostRange `protobuf:"bytes,6,opt,name=lost,proto3" json:"lost,omitempty"`
+	Lost *LostRange `protobuf:"bytes,6,opt,name=lost,proto3" json:"lost,omitempty"`
+	// Replaces the token of an application's processed events once the results of lost are discarded.
+	RewoundToken string `protobuf:"bytes,7,opt,name=rewound_token,json=rewoundToken,proto3" json:"rewound_token,omitempty"`
+	// Set for "events_lost".
+	Gap           *Gap `protobuf:"bytes,8,opt,name=gap,proto3" json:"gap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -170,6 +223,91 @@ func (x *Error) GetLost() *LostRange {
 	return nil
 }
 
+func (x *Error) GetRewoundToken() string {
+	if x != nil {
+		return x.RewoundToken
+	}
+	return ""
+}
+
+func (x *Error) GetGap() *Gap {
+	if x != nil {
+		return x.Gap
+	}
+	return nil
+}
+
+// Gap is a range of a log that the nodes have deleted, and that the archive has lost.
+type Gap struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A realm, a fork archive, or "$merge" for the records of the merged order.
+	Log           string `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
+	FirstPosition uint64 `protobuf:"varint,2,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`
+	LastPosition  uint64 `protobuf:"varint,3,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`
+	// Set in the error of a forward replay, which continues after this cursor, in the current history.
+	ResumeAfter   uint64 `protobuf:"varint,4,opt,name=resume_after,json=resumeAfter,proto3" json:"resume_after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Gap) Reset() {
+	*x = Gap{}
+	mi := &file_realmlogv1_store_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Gap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Gap) ProtoMessage() {}
+
+func (x *Gap) ProtoReflect() protoreflect.Message {
+	mi := &file_realmlogv1_store_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Gap.ProtoReflect.Descriptor instead.
+func (*Gap) Descriptor() ([]byte, []int) {
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Gap) GetLog() string {
+	if x != nil {
+		return x.Log
+	}
+	return ""
+}
+
+func (x *Gap) GetFirstPosition() uint64 {
+	if x != nil {
+		return x.FirstPosition
+	}
+	return 0
+}
+
+func (x *Gap) GetLastPosition() uint64 {
+	if x != nil {
+		return x.LastPosition
+	}
+	return 0
+}
+
+func (x *Gap) GetResumeAfter() uint64 {
+	if x != nil {
+		return x.ResumeAfter
+	}
+	return 0
+}
+
 // LostRange is the part of a log that a restore, another init or a resolved fork has removed.
 type LostRange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -186,7 +324,7 @@ type LostRange struct {
 
 func (x *LostRange) Reset() {
 	*x = LostRange{}
-	mi := &file_realmlogv1_store_proto_msgTypes[1]
+	mi := &file_realmlogv1_store_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -198,7 +336,7 @@ func (x *LostRange) String() string {
 func (*LostRange) ProtoMessage() {}
 
 func (x *LostRange) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[1]
+	mi := &file_realmlogv1_store_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -211,7 +349,7 @@ func (x *LostRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostRange.ProtoReflect.Descriptor instead.
 func (*LostRange) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{1}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LostRange) GetRealm() string {
@@ -259,7 +397,7 @@ type NewEvent struct {
 
 func (x *NewEvent) Reset() {
 	*x = NewEvent{}
-	mi := &file_realmlogv1_store_proto_msgTypes[2]
+	mi := &file_realmlogv1_store_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -271,7 +409,7 @@ func (x *NewEvent) String() string {
 func (*NewEvent) ProtoMessage() {}
 
 func (x *NewEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[2]
+	mi := &file_realmlogv1_store_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -284,7 +422,7 @@ func (x *NewEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewEvent.ProtoReflect.Descriptor instead.
 func (*NewEvent) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{2}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *NewEvent) GetId() string {
@@ -339,14 +477,15 @@ type StreamAppend struct {
 	// Without events, this part of the append is a condition only.
 	Events []*NewEvent `protobuf:"bytes,4,rep,name=events,proto3" json:"events,omitempty"`
 	// The history in which expected_version was read. If that event is lost, the call fails with failed_precondition.
-	ExpectedHistory uint64 `protobuf:"fixed64,5,opt,name=expected_history,json=expectedHistory,proto3" json:"expected_history,omitempty"`
+	ExpectedHistory uint64      `protobuf:"fixed64,5,opt,name=expected_history,json=expectedHistory,proto3" json:"expected_history,omitempty"`
+	OnDuplicate     OnDuplicate `protobuf:"varint,6,opt,name=on_duplicate,json=onDuplicate,proto3,enum=realmlog.v1.OnDuplicate" json:"on_duplicate,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StreamAppend) Reset() {
 	*x = StreamAppend{}
-	mi := &file_realmlogv1_store_proto_msgTypes[3]
+	mi := &file_realmlogv1_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -358,7 +497,7 @@ func (x *StreamAppend) String() string {
 func (*StreamAppend) ProtoMessage() {}
 
 func (x *StreamAppend) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[3]
+	mi := &file_realmlogv1_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -371,7 +510,7 @@ func (x *StreamAppend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamAppend.ProtoReflect.Descriptor instead.
 func (*StreamAppend) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{3}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StreamAppend) GetStream() string {
@@ -409,6 +548,13 @@ func (x *StreamAppend) GetExpectedHistory() uint64 {
 	return 0
 }
 
+func (x *StreamAppend) GetOnDuplicate() OnDuplicate {
+	if x != nil {
+		return x.OnDuplicate
+	}
+	return OnDuplicate_ON_DUPLICATE_UNSPECIFIED
+}
+
 type AppendRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Appends       []*StreamAppend        `protobuf:"bytes,1,rep,name=appends,proto3" json:"appends,omitempty"`
@@ -418,7 +564,7 @@ type AppendRequest struct {
 
 func (x *AppendRequest) Reset() {
 	*x = AppendRequest{}
-	mi := &file_realmlogv1_store_proto_msgTypes[4]
+	mi := &file_realmlogv1_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -430,7 +576,7 @@ func (x *AppendRequest) String() string {
 func (*AppendRequest) ProtoMessage() {}
 
 func (x *AppendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[4]
+	mi := &file_realmlogv1_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -443,7 +589,7 @@ func (x *AppendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendRequest.ProtoReflect.Descriptor instead.
 func (*AppendRequest) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{4}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AppendRequest) GetAppends() []*StreamAppend {
@@ -462,14 +608,16 @@ type AppendResult struct {
 	// True if an earlier attempt stored the events.
 	Duplicate bool `protobuf:"varint,4,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
 	// The history in which the versions and the position are valid.
-	History       uint64 `protobuf:"fixed64,5,opt,name=history,proto3" json:"history,omitempty"`
+	History uint64 `protobuf:"fixed64,5,opt,name=history,proto3" json:"history,omitempty"`
+	// With ON_DUPLICATE_SKIP, one item per event.
+	Events        []*EventResult `protobuf:"bytes,6,rep,name=events,proto3" json:"events,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AppendResult) Reset() {
 	*x = AppendResult{}
-	mi := &file_realmlogv1_store_proto_msgTypes[5]
+	mi := &file_realmlogv1_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +629,7 @@ func (x *AppendResult) String() string {
 func (*AppendResult) ProtoMessage() {}
 
 func (x *AppendResult) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[5]
+	mi := &file_realmlogv1_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +642,7 @@ func (x *AppendResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendResult.ProtoReflect.Descriptor instead.
 func (*AppendResult) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{5}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AppendResult) GetFirstVersion() int64 {
@@ -532,6 +680,66 @@ func (x *AppendResult) GetHistory() uint64 {
 	return 0
 }
 
+func (x *AppendResult) GetEvents() []*EventResult {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+type EventResult struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version int64                  `protobuf:"zigzag64,1,opt,name=version,proto3" json:"version,omitempty"`
+	// True if the event was skipped.
+	Duplicate     bool `protobuf:"varint,2,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EventResult) Reset() {
+	*x = EventResult{}
+	mi := &file_realmlogv1_store_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EventResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EventResult) ProtoMessage() {}
+
+func (x *EventResult) ProtoReflect() protoreflect.Message {
+	mi := &file_realmlogv1_store_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EventResult.ProtoReflect.Descriptor instead.
+func (*EventResult) Descriptor() ([]byte, []int) {
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *EventResult) GetVersion() int64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *EventResult) GetDuplicate() bool {
+	if x != nil {
+		return x.Duplicate
+	}
+	return false
+}
+
 type AppendResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One result per StreamAppend, in request order.
@@ -542,7 +750,7 @@ type AppendResponse struct {
 
 func (x *AppendResponse) Reset() {
 	*x = AppendResponse{}
-	mi := &file_realmlogv1_store_proto_msgTypes[6]
+	mi := &file_realmlogv1_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -554,7 +762,7 @@ func (x *AppendResponse) String() string {
 func (*AppendResponse) ProtoMessage() {}
 
 func (x *AppendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[6]
+	mi := &file_realmlogv1_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -567,7 +775,7 @@ func (x *AppendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendResponse.ProtoReflect.Descriptor instead.
 func (*AppendResponse) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{6}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AppendResponse) GetResults() []*AppendResult {
@@ -593,7 +801,7 @@ type AppendBatch struct {
 
 func (x *AppendBatch) Reset() {
 	*x = AppendBatch{}
-	mi := &file_realmlogv1_store_proto_msgTypes[7]
+	mi := &file_realmlogv1_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +813,7 @@ func (x *AppendBatch) String() string {
 func (*AppendBatch) ProtoMessage() {}
 
 func (x *AppendBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[7]
+	mi := &file_realmlogv1_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +826,7 @@ func (x *AppendBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendBatch.ProtoReflect.Descriptor instead.
 func (*AppendBatch) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{7}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AppendBatch) GetRequests() []*AppendRequest {
@@ -655,7 +863,7 @@ type AppendOutcome struct {
 
 func (x *AppendOutcome) Reset() {
 	*x = AppendOutcome{}
-	mi := &file_realmlogv1_store_proto_msgTypes[8]
+	mi := &file_realmlogv1_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -667,7 +875,7 @@ func (x *AppendOutcome) String() string {
 func (*AppendOutcome) ProtoMessage() {}
 
 func (x *AppendOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[8]
+	mi := &file_realmlogv1_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,7 +888,7 @@ func (x *AppendOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendOutcome.ProtoReflect.Descriptor instead.
 func (*AppendOutcome) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{8}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AppendOutcome) GetSequence() uint64 {
@@ -713,7 +921,7 @@ type AppendOutcomeBatch struct {
 
 func (x *AppendOutcomeBatch) Reset() {
 	*x = AppendOutcomeBatch{}
-	mi := &file_realmlogv1_store_proto_msgTypes[9]
+	mi := &file_realmlogv1_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -725,7 +933,7 @@ func (x *AppendOutcomeBatch) String() string {
 func (*AppendOutcomeBatch) ProtoMessage() {}
 
 func (x *AppendOutcomeBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[9]
+	mi := &file_realmlogv1_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -738,7 +946,7 @@ func (x *AppendOutcomeBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendOutcomeBatch.ProtoReflect.Descriptor instead.
 func (*AppendOutcomeBatch) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{9}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AppendOutcomeBatch) GetOutcomes() []*AppendOutcome {
@@ -772,7 +980,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_realmlogv1_store_proto_msgTypes[10]
+	mi := &file_realmlogv1_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +992,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[10]
+	mi := &file_realmlogv1_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +1005,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{10}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Event) GetId() string {
@@ -906,7 +1114,7 @@ type ReadStreamRequest struct {
 	Wait bool `protobuf:"varint,6,opt,name=wait,proto3" json:"wait,omitempty"`
 	// Blocks until the stream's realm is readable up to this position.
 	MinPosition uint64 `protobuf:"varint,7,opt,name=min_position,json=minPosition,proto3" json:"min_position,omitempty"`
-	// The earlier form of history, as text.
+	// The form of history in format version 1. A request that has only this one is refused.
 	FoundingId *string `protobuf:"bytes,9,opt,name=founding_id,json=foundingId,proto3,oneof" json:"founding_id,omitempty"`
 	// The history in which from_version was read, or 1 for the current one. If the
 	// event that the read continues is lost, the call fails with failed_precondition.
@@ -917,7 +1125,7 @@ type ReadStreamRequest struct {
 
 func (x *ReadStreamRequest) Reset() {
 	*x = ReadStreamRequest{}
-	mi := &file_realmlogv1_store_proto_msgTypes[11]
+	mi := &file_realmlogv1_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -929,7 +1137,7 @@ func (x *ReadStreamRequest) String() string {
 func (*ReadStreamRequest) ProtoMessage() {}
 
 func (x *ReadStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[11]
+	mi := &file_realmlogv1_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -942,7 +1150,7 @@ func (x *ReadStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStreamRequest.ProtoReflect.Descriptor instead.
 func (*ReadStreamRequest) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{11}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadStreamRequest) GetStream() string {
@@ -1015,8 +1223,6 @@ type StreamPage struct {
 	Sealed      bool                   `protobuf:"varint,3,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	// Set for a stream of another realm.
 	Mirror *MirrorStatus `protobuf:"bytes,4,opt,name=mirror,proto3" json:"mirror,omitempty"`
-	// The earlier form of history, as text.
-	FoundingId string `protobuf:"bytes,6,opt,name=founding_id,json=foundingId,proto3" json:"founding_id,omitempty"`
 	// The history in which the versions of the page are valid.
 	History       uint64 `protobuf:"fixed64,7,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1025,7 +1231,7 @@ type StreamPage struct {
 
 func (x *StreamPage) Reset() {
 	*x = StreamPage{}
-	mi := &file_realmlogv1_store_proto_msgTypes[12]
+	mi := &file_realmlogv1_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1037,7 +1243,7 @@ func (x *StreamPage) String() string {
 func (*StreamPage) ProtoMessage() {}
 
 func (x *StreamPage) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[12]
+	mi := &file_realmlogv1_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1050,7 +1256,7 @@ func (x *StreamPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamPage.ProtoReflect.Descriptor instead.
 func (*StreamPage) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{12}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StreamPage) GetEvents() []*Event {
@@ -1079,13 +1285,6 @@ func (x *StreamPage) GetMirror() *MirrorStatus {
 		return x.Mirror
 	}
 	return nil
-}
-
-func (x *StreamPage) GetFoundingId() string {
-	if x != nil {
-		return x.FoundingId
-	}
-	return ""
 }
 
 func (x *StreamPage) GetHistory() uint64 {
@@ -1129,13 +1328,25 @@ type ReadEventsRequest struct {
 	PlanAfterEvents uint64 `protobuf:"varint,18,opt,name=plan_after_events,json=planAfterEvents,proto3" json:"plan_after_events,omitempty"`
 	// The request is refused unless the user may read every stream with one of these prefixes. They select nothing.
 	RequiredPrefixes []string `protobuf:"bytes,19,rep,name=required_prefixes,json=requiredPrefixes,proto3" json:"required_prefixes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Ends the replay with permission_denied at a matching event that the user cannot read, instead of omitting that. It replaces
+	// required_prefixes, which should then cover the whole filter, because a node of format version 2 ignores this field.
+	Strict bool `protobuf:"varint,20,opt,name=strict,proto3" json:"strict,omitempty"`
+	// "full", which is the default, "compact" or "auto". A compact token omits the origins whose position follows from the
+	// cursor. It is valid only in the merged order of the answering realm, unless a restore loses that order up to the cursor.
+	TokenFormat string `protobuf:"bytes,30,opt,name=token_format,json=tokenFormat,proto3" json:"token_format,omitempty"`
+	// Lets SubscribeEvents send compact tokens after a long full one, for a client that adds each page's events to that.
+	// The call ends with status OK if such a token is refused, so that the client continues with its full token.
+	CompactsLaterTokens bool `protobuf:"varint,31,opt,name=compacts_later_tokens,json=compactsLaterTokens,proto3" json:"compacts_later_tokens,omitempty"`
+	// Selects the priority streams of all origins, including the events that are ahead of their mirrors. Resume only by token,
+	// which then starts with "priority.". A node of format version 2 ignores this field.
+	Priority      bool `protobuf:"varint,32,opt,name=priority,proto3" json:"priority,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadEventsRequest) Reset() {
 	*x = ReadEventsRequest{}
-	mi := &file_realmlogv1_store_proto_msgTypes[13]
+	mi := &file_realmlogv1_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1358,7 @@ func (x *ReadEventsRequest) String() string {
 func (*ReadEventsRequest) ProtoMessage() {}
 
 func (x *ReadEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[13]
+	mi := &file_realmlogv1_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1371,7 @@ func (x *ReadEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadEventsRequest.ProtoReflect.Descriptor instead.
 func (*ReadEventsRequest) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{13}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReadEventsRequest) GetRealm() string {
@@ -1289,6 +1500,34 @@ func (x *ReadEventsRequest) GetRequiredPrefixes() []string {
 	return nil
 }
 
+func (x *ReadEventsRequest) GetStrict() bool {
+	if x != nil {
+		return x.Strict
+	}
+	return false
+}
+
+func (x *ReadEventsRequest) GetTokenFormat() string {
+	if x != nil {
+		return x.TokenFormat
+	}
+	return ""
+}
+
+func (x *ReadEventsRequest) GetCompactsLaterTokens() bool {
+	if x != nil {
+		return x.CompactsLaterTokens
+	}
+	return false
+}
+
+func (x *ReadEventsRequest) GetPriority() bool {
+	if x != nil {
+		return x.Priority
+	}
+	return false
+}
+
 // EventPage may be empty although end is false.
 type EventPage struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1298,19 +1537,19 @@ type EventPage struct {
 	End    bool   `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
 	// Set in the replay of one other realm.
 	Mirror *MirrorStatus `protobuf:"bytes,4,opt,name=mirror,proto3" json:"mirror,omitempty"`
-	// As in StreamPage.
-	FoundingId string `protobuf:"bytes,6,opt,name=founding_id,json=foundingId,proto3" json:"founding_id,omitempty"`
 	// The history in which cursor is valid.
 	History uint64 `protobuf:"fixed64,7,opt,name=history,proto3" json:"history,omitempty"`
 	// Resumes a forward replay after this page, also if the origins are merged in another order by then.
-	Token         string `protobuf:"bytes,8,opt,name=token,proto3" json:"token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Token string `protobuf:"bytes,8,opt,name=token,proto3" json:"token,omitempty"`
+	// The realms whose mirror lacks the last event that the token names of them, so that its loss cannot be detected yet.
+	UnverifiedOrigins []string `protobuf:"bytes,9,rep,name=unverified_origins,json=unverifiedOrigins,proto3" json:"unverified_origins,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *EventPage) Reset() {
 	*x = EventPage{}
-	mi := &file_realmlogv1_store_proto_msgTypes[14]
+	mi := &file_realmlogv1_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1561,7 @@ func (x *EventPage) String() string {
 func (*EventPage) ProtoMessage() {}
 
 func (x *EventPage) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[14]
+	mi := &file_realmlogv1_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1574,7 @@ func (x *EventPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventPage.ProtoReflect.Descriptor instead.
 func (*EventPage) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{14}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *EventPage) GetEvents() []*Event {
@@ -1366,13 +1605,6 @@ func (x *EventPage) GetMirror() *MirrorStatus {
 	return nil
 }
 
-func (x *EventPage) GetFoundingId() string {
-	if x != nil {
-		return x.FoundingId
-	}
-	return ""
-}
-
 func (x *EventPage) GetHistory() uint64 {
 	if x != nil {
 		return x.History
@@ -1385,6 +1617,13 @@ func (x *EventPage) GetToken() string {
 		return x.Token
 	}
 	return ""
+}
+
+func (x *EventPage) GetUnverifiedOrigins() []string {
+	if x != nil {
+		return x.UnverifiedOrigins
+	}
+	return nil
 }
 
 type ListStreamsRequest struct {
@@ -1401,7 +1640,7 @@ type ListStreamsRequest struct {
 
 func (x *ListStreamsRequest) Reset() {
 	*x = ListStreamsRequest{}
-	mi := &file_realmlogv1_store_proto_msgTypes[15]
+	mi := &file_realmlogv1_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1652,7 @@ func (x *ListStreamsRequest) String() string {
 func (*ListStreamsRequest) ProtoMessage() {}
 
 func (x *ListStreamsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[15]
+	mi := &file_realmlogv1_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1665,7 @@ func (x *ListStreamsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStreamsRequest.ProtoReflect.Descriptor instead.
 func (*ListStreamsRequest) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{15}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListStreamsRequest) GetPrefix() string {
@@ -1457,6 +1696,76 @@ func (x *ListStreamsRequest) GetStale() bool {
 	return false
 }
 
+type ReadLatestRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Includes the realm, which may be a pattern; empty selects all readable realms.
+	StreamPrefix string `protobuf:"bytes,1,opt,name=stream_prefix,json=streamPrefix,proto3" json:"stream_prefix,omitempty"`
+	// The last stream of the previous page.
+	After         string `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	Limit         int64  `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Stale         bool   `protobuf:"varint,4,opt,name=stale,proto3" json:"stale,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadLatestRequest) Reset() {
+	*x = ReadLatestRequest{}
+	mi := &file_realmlogv1_store_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadLatestRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadLatestRequest) ProtoMessage() {}
+
+func (x *ReadLatestRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_realmlogv1_store_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadLatestRequest.ProtoReflect.Descriptor instead.
+func (*ReadLatestRequest) Descriptor() ([]byte, []int) {
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ReadLatestRequest) GetStreamPrefix() string {
+	if x != nil {
+		return x.StreamPrefix
+	}
+	return ""
+}
+
+func (x *ReadLatestRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *ReadLatestRequest) GetLimit() int64 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ReadLatestRequest) GetStale() bool {
+	if x != nil {
+		return x.Stale
+	}
+	return false
+}
+
 type StreamInfo struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stream        string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
@@ -1468,7 +1777,7 @@ type StreamInfo struct {
 
 func (x *StreamInfo) Reset() {
 	*x = StreamInfo{}
-	mi := &file_realmlogv1_store_proto_msgTypes[16]
+	mi := &file_realmlogv1_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1480,7 +1789,7 @@ func (x *StreamInfo) String() string {
 func (*StreamInfo) ProtoMessage() {}
 
 func (x *StreamInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[16]
+	mi := &file_realmlogv1_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1493,7 +1802,7 @@ func (x *StreamInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamInfo.ProtoReflect.Descriptor instead.
 func (*StreamInfo) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{16}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StreamInfo) GetStream() string {
@@ -1527,7 +1836,7 @@ type StreamList struct {
 
 func (x *StreamList) Reset() {
 	*x = StreamList{}
-	mi := &file_realmlogv1_store_proto_msgTypes[17]
+	mi := &file_realmlogv1_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1539,7 +1848,7 @@ func (x *StreamList) String() string {
 func (*StreamList) ProtoMessage() {}
 
 func (x *StreamList) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[17]
+	mi := &file_realmlogv1_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1552,7 +1861,7 @@ func (x *StreamList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamList.ProtoReflect.Descriptor instead.
 func (*StreamList) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{17}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StreamList) GetStreams() []*StreamInfo {
@@ -1572,14 +1881,22 @@ func (x *StreamList) GetEnd() bool {
 type StatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Omits mirrors and links, for clients that only look for the leader.
-	Brief         bool `protobuf:"varint,1,opt,name=brief,proto3" json:"brief,omitempty"`
+	Brief bool `protobuf:"varint,1,opt,name=brief,proto3" json:"brief,omitempty"`
+	// The names or patterns of the other realms to describe; empty selects all. A node of format version 2 ignores the fields from here on.
+	Realms []string `protobuf:"bytes,2,rep,name=realms,proto3" json:"realms,omitempty"`
+	// The next_after of the previous page.
+	After string `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
+	// The highest count of other realms; 0 is no limit.
+	Limit int64 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	// "full", which is the default; "summary", without the nodes; or "none".
+	Health        string `protobuf:"bytes,5,opt,name=health,proto3" json:"health,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_realmlogv1_store_proto_msgTypes[18]
+	mi := &file_realmlogv1_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1591,7 +1908,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[18]
+	mi := &file_realmlogv1_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1604,7 +1921,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{18}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StatusRequest) GetBrief() bool {
@@ -1612,6 +1929,34 @@ func (x *StatusRequest) GetBrief() bool {
 		return x.Brief
 	}
 	return false
+}
+
+func (x *StatusRequest) GetRealms() []string {
+	if x != nil {
+		return x.Realms
+	}
+	return nil
+}
+
+func (x *StatusRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *StatusRequest) GetLimit() int64 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *StatusRequest) GetHealth() string {
+	if x != nil {
+		return x.Health
+	}
+	return ""
 }
 
 type Status struct {
@@ -1643,17 +1988,25 @@ type Status struct {
 	// Absent unless the realm keeps a mirror on only some of its nodes.
 	Placement *PlacementStatus `protobuf:"bytes,18,opt,name=placement,proto3" json:"placement,omitempty"`
 	Storage   *StorageStatus   `protobuf:"bytes,19,opt,name=storage,proto3" json:"storage,omitempty"`
+	// The after of the next page of mirrors and links. Empty on the last.
+	NextAfter string `protobuf:"bytes,40,opt,name=next_after,json=nextAfter,proto3" json:"next_after,omitempty"`
 	// The prefixes that the calling user may read. Empty if it may read every stream, or none.
 	ReadPrefixes []string `protobuf:"bytes,20,rep,name=read_prefixes,json=readPrefixes,proto3" json:"read_prefixes,omitempty"`
 	// The name of the calling user. Empty without authentication.
-	User          string `protobuf:"bytes,21,opt,name=user,proto3" json:"user,omitempty"`
+	User string `protobuf:"bytes,21,opt,name=user,proto3" json:"user,omitempty"`
+	// The realm waits for Admin.Adopt.
+	AwaitsAdoption bool `protobuf:"varint,22,opt,name=awaits_adoption,json=awaitsAdoption,proto3" json:"awaits_adoption,omitempty"`
+	// Absent unless the realm is a standby or has one.
+	Failover *FailoverStatus `protobuf:"bytes,23,opt,name=failover,proto3" json:"failover,omitempty"`
+	// The earlier histories from which only promotions lead to the current one, the latest first.
+	Ancestors     []*Ancestor `protobuf:"bytes,30,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_realmlogv1_store_proto_msgTypes[19]
+	mi := &file_realmlogv1_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1665,7 +2018,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[19]
+	mi := &file_realmlogv1_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1678,7 +2031,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{19}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Status) GetRealm() string {
@@ -1814,6 +2167,13 @@ func (x *Status) GetStorage() *StorageStatus {
 	return nil
 }
 
+func (x *Status) GetNextAfter() string {
+	if x != nil {
+		return x.NextAfter
+	}
+	return ""
+}
+
 func (x *Status) GetReadPrefixes() []string {
 	if x != nil {
 		return x.ReadPrefixes
@@ -1828,6 +2188,178 @@ func (x *Status) GetUser() string {
 	return ""
 }
 
+func (x *Status) GetAwaitsAdoption() bool {
+	if x != nil {
+		return x.AwaitsAdoption
+	}
+	return false
+}
+
+func (x *Status) GetFailover() *FailoverStatus {
+	if x != nil {
+		return x.Failover
+	}
+	return nil
+}
+
+func (x *Status) GetAncestors() []*Ancestor {
+	if x != nil {
+		return x.Ancestors
+	}
+	return nil
+}
+
+type Ancestor struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	History uint64                 `protobuf:"fixed64,1,opt,name=history,proto3" json:"history,omitempty"`
+	// Each of those promotions was lossless.
+	Whole bool `protobuf:"varint,2,opt,name=whole,proto3" json:"whole,omitempty"`
+	// The realm was founded with this history.
+	First         bool `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ancestor) Reset() {
+	*x = Ancestor{}
+	mi := &file_realmlogv1_store_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ancestor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ancestor) ProtoMessage() {}
+
+func (x *Ancestor) ProtoReflect() protoreflect.Message {
+	mi := &file_realmlogv1_store_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
+func (*Ancestor) Descriptor() ([]byte, []int) {
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Ancestor) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
+func (x *Ancestor) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
+}
+
+func (x *Ancestor) GetFirst() bool {
+	if x != nil {
+		return x.First
+	}
+	return false
+}
+
+type FailoverStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// False at the primary.
+	Standby bool `protobuf:"varint,1,opt,name=standby,proto3" json:"standby,omitempty"`
+	// The primary and the standby have a link.
+	Linked bool `protobuf:"varint,2,opt,name=linked,proto3" json:"linked,omitempty"`
+	// At the standby: the time since it last had everything that the primary had reported, and the count of reported events that it lacks.
+	LagSeconds float64 `protobuf:"fixed64,3,opt,name=lag_seconds,json=lagSeconds,proto3" json:"lag_seconds,omitempty"`
+	LagEvents  uint64  `protobuf:"varint,4,opt,name=lag_events,json=lagEvents,proto3" json:"lag_events,omitempty"`
+	// The primary accepts no appends, because its standby takes over.
+	Fenced bool `protobuf:"varint,5,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	// The events of the primary realm that this data centre keeps, and the current history lacks.
+	Lost          []*LostRange `protobuf:"bytes,6,rep,name=lost,proto3" json:"lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FailoverStatus) Reset() {
+	*x = FailoverStatus{}
+	mi := &file_realmlogv1_store_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FailoverStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FailoverStatus) ProtoMessage() {}
+
+func (x *FailoverStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_realmlogv1_store_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FailoverStatus.ProtoReflect.Descriptor instead.
+func (*FailoverStatus) Descriptor() ([]byte, []int) {
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *FailoverStatus) GetStandby() bool {
+	if x != nil {
+		return x.Standby
+	}
+	return false
+}
+
+func (x *FailoverStatus) GetLinked() bool {
+	if x != nil {
+		return x.Linked
+	}
+	return false
+}
+
+func (x *FailoverStatus) GetLagSeconds() float64 {
+	if x != nil {
+		return x.LagSeconds
+	}
+	return 0
+}
+
+func (x *FailoverStatus) GetLagEvents() uint64 {
+	if x != nil {
+		return x.LagEvents
+	}
+	return 0
+}
+
+func (x *FailoverStatus) GetFenced() bool {
+	if x != nil {
+		return x.Fenced
+	}
+	return false
+}
+
+func (x *FailoverStatus) GetLost() []*LostRange {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
+}
+
 type StorageStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The size of the events and their indexes, and its limit or 0.
@@ -1840,14 +2372,19 @@ type StorageStatus struct {
 	// Set on the leader while its uploads fail.
 	ArchiveError string `protobuf:"bytes,5,opt,name=archive_error,json=archiveError,proto3" json:"archive_error,omitempty"`
 	// The logs of which a part is archived or deleted.
-	Logs          []*StoredLog `protobuf:"bytes,6,rep,name=logs,proto3" json:"logs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Logs []*StoredLog `protobuf:"bytes,6,rep,name=logs,proto3" json:"logs,omitempty"`
+	// Set on the leader: the periods of own and of mirrored events that a restore from the archive could lose now.
+	RestorePointAgeSeconds   float64 `protobuf:"fixed64,7,opt,name=restore_point_age_seconds,json=restorePointAgeSeconds,proto3" json:"restore_point_age_seconds,omitempty"`
+	MirrorsArchiveAgeSeconds float64 `protobuf:"fixed64,8,opt,name=mirrors_archive_age_seconds,json=mirrorsArchiveAgeSeconds,proto3" json:"mirrors_archive_age_seconds,omitempty"`
+	ArchiveIntervalSeconds   float64 `protobuf:"fixed64,9,opt,name=archive_interval_seconds,json=archiveIntervalSeconds,proto3" json:"archive_interval_seconds,omitempty"`
+	Gaps                     []*Gap  `protobuf:"bytes,10,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *StorageStatus) Reset() {
 	*x = StorageStatus{}
-	mi := &file_realmlogv1_store_proto_msgTypes[20]
+	mi := &file_realmlogv1_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1859,7 +2396,7 @@ func (x *StorageStatus) String() string {
 func (*StorageStatus) ProtoMessage() {}
 
 func (x *StorageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[20]
+	mi := &file_realmlogv1_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1872,7 +2409,7 @@ func (x *StorageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageStatus.ProtoReflect.Descriptor instead.
 func (*StorageStatus) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{20}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StorageStatus) GetUsedBytes() int64 {
@@ -1917,6 +2454,34 @@ func (x *StorageStatus) GetLogs() []*StoredLog {
 	return nil
 }
 
+func (x *StorageStatus) GetRestorePointAgeSeconds() float64 {
+	if x != nil {
+		return x.RestorePointAgeSeconds
+	}
+	return 0
+}
+
+func (x *StorageStatus) GetMirrorsArchiveAgeSeconds() float64 {
+	if x != nil {
+		return x.MirrorsArchiveAgeSeconds
+	}
+	return 0
+}
+
+func (x *StorageStatus) GetArchiveIntervalSeconds() float64 {
+	if x != nil {
+		return x.ArchiveIntervalSeconds
+	}
+	return 0
+}
+
+func (x *StorageStatus) GetGaps() []*Gap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
 type StoredLog struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	Name               string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1928,7 +2493,7 @@ type StoredLog struct {
 
 func (x *StoredLog) Reset() {
 	*x = StoredLog{}
-	mi := &file_realmlogv1_store_proto_msgTypes[21]
+	mi := &file_realmlogv1_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1940,7 +2505,7 @@ func (x *StoredLog) String() string {
 func (*StoredLog) ProtoMessage() {}
 
 func (x *StoredLog) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[21]
+	mi := &file_realmlogv1_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1953,7 +2518,7 @@ func (x *StoredLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredLog.ProtoReflect.Descriptor instead.
 func (*StoredLog) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{21}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StoredLog) GetName() string {
@@ -1991,7 +2556,7 @@ type PlacementStatus struct {
 
 func (x *PlacementStatus) Reset() {
 	*x = PlacementStatus{}
-	mi := &file_realmlogv1_store_proto_msgTypes[22]
+	mi := &file_realmlogv1_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2003,7 +2568,7 @@ func (x *PlacementStatus) String() string {
 func (*PlacementStatus) ProtoMessage() {}
 
 func (x *PlacementStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[22]
+	mi := &file_realmlogv1_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2016,7 +2581,7 @@ func (x *PlacementStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacementStatus.ProtoReflect.Descriptor instead.
 func (*PlacementStatus) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{22}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PlacementStatus) GetSegments() uint64 {
@@ -2060,7 +2625,7 @@ type NodePlacement struct {
 
 func (x *NodePlacement) Reset() {
 	*x = NodePlacement{}
-	mi := &file_realmlogv1_store_proto_msgTypes[23]
+	mi := &file_realmlogv1_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2072,7 +2637,7 @@ func (x *NodePlacement) String() string {
 func (*NodePlacement) ProtoMessage() {}
 
 func (x *NodePlacement) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[23]
+	mi := &file_realmlogv1_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2085,7 +2650,7 @@ func (x *NodePlacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodePlacement.ProtoReflect.Descriptor instead.
 func (*NodePlacement) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{23}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *NodePlacement) GetName() string {
@@ -2120,14 +2685,16 @@ type ClockStatus struct {
 	// How far commit times are ahead of the realm clock. 0 except after a step back.
 	CommitTimeOffset *durationpb.Duration `protobuf:"bytes,4,opt,name=commit_time_offset,json=commitTimeOffset,proto3" json:"commit_time_offset,omitempty"`
 	// True while schedules wait for a confirmation of the time after a restart of all nodes.
-	Unconfirmed   bool `protobuf:"varint,5,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	Unconfirmed bool `protobuf:"varint,5,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	// The size of the last step. 0 if no monotonic clock spans it, as after a restart of all nodes.
+	Step          *durationpb.Duration `protobuf:"bytes,6,opt,name=step,proto3" json:"step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClockStatus) Reset() {
 	*x = ClockStatus{}
-	mi := &file_realmlogv1_store_proto_msgTypes[24]
+	mi := &file_realmlogv1_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2139,7 +2706,7 @@ func (x *ClockStatus) String() string {
 func (*ClockStatus) ProtoMessage() {}
 
 func (x *ClockStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[24]
+	mi := &file_realmlogv1_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2152,7 +2719,7 @@ func (x *ClockStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockStatus.ProtoReflect.Descriptor instead.
 func (*ClockStatus) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{24}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ClockStatus) GetTime() *timestamppb.Timestamp {
@@ -2190,6 +2757,13 @@ func (x *ClockStatus) GetUnconfirmed() bool {
 	return false
 }
 
+func (x *ClockStatus) GetStep() *durationpb.Duration {
+	if x != nil {
+		return x.Step
+	}
+	return nil
+}
+
 type Member struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Name        string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2209,7 +2783,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_realmlogv1_store_proto_msgTypes[25]
+	mi := &file_realmlogv1_store_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2221,7 +2795,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[25]
+	mi := &file_realmlogv1_store_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2234,7 +2808,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{25}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Member) GetName() string {
@@ -2311,14 +2885,18 @@ type MirrorStatus struct {
 	// No link to the origin is expected.
 	Retired bool `protobuf:"varint,9,opt,name=retired,proto3" json:"retired,omitempty"`
 	// Set in a status, but not in a page.
-	Health        *RealmHealth `protobuf:"bytes,10,opt,name=health,proto3" json:"health,omitempty"`
+	Health *RealmHealth `protobuf:"bytes,10,opt,name=health,proto3" json:"health,omitempty"`
+	// Set while priority streams are readable beyond position, up to this one.
+	PriorityPosition uint64 `protobuf:"varint,11,opt,name=priority_position,json=priorityPosition,proto3" json:"priority_position,omitempty"`
+	// The node that receives the newest segment of a placed mirror.
+	Primary       string `protobuf:"bytes,12,opt,name=primary,proto3" json:"primary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MirrorStatus) Reset() {
 	*x = MirrorStatus{}
-	mi := &file_realmlogv1_store_proto_msgTypes[26]
+	mi := &file_realmlogv1_store_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2330,7 +2908,7 @@ func (x *MirrorStatus) String() string {
 func (*MirrorStatus) ProtoMessage() {}
 
 func (x *MirrorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[26]
+	mi := &file_realmlogv1_store_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2343,7 +2921,7 @@ func (x *MirrorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorStatus.ProtoReflect.Descriptor instead.
 func (*MirrorStatus) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{26}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *MirrorStatus) GetRealm() string {
@@ -2416,6 +2994,20 @@ func (x *MirrorStatus) GetHealth() *RealmHealth {
 	return nil
 }
 
+func (x *MirrorStatus) GetPriorityPosition() uint64 {
+	if x != nil {
+		return x.PriorityPosition
+	}
+	return 0
+}
+
+func (x *MirrorStatus) GetPrimary() string {
+	if x != nil {
+		return x.Primary
+	}
+	return ""
+}
+
 type LinkStatus struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Realm       string                 `protobuf:"bytes,1,opt,name=realm,proto3" json:"realm,omitempty"`
@@ -2434,15 +3026,13 @@ type LinkStatus struct {
 	FormatVersion uint32 `protobuf:"varint,10,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// The other realm answers but takes no local events, because it mirrors another history of the local realm.
 	RejectsHistory bool `protobuf:"varint,11,opt,name=rejects_history,json=rejectsHistory,proto3" json:"rejects_history,omitempty"`
-	// The other realm gets the whole local log only because the link has format version 1.
-	ExceedsExports bool `protobuf:"varint,12,opt,name=exceeds_exports,json=exceedsExports,proto3" json:"exceeds_exports,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_realmlogv1_store_proto_msgTypes[27]
+	mi := &file_realmlogv1_store_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2454,7 +3044,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[27]
+	mi := &file_realmlogv1_store_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2467,7 +3057,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{27}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LinkStatus) GetRealm() string {
@@ -2547,13 +3137,6 @@ func (x *LinkStatus) GetRejectsHistory() bool {
 	return false
 }
 
-func (x *LinkStatus) GetExceedsExports() bool {
-	if x != nil {
-		return x.ExceedsExports
-	}
-	return false
-}
-
 type InitRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2562,7 +3145,7 @@ type InitRequest struct {
 
 func (x *InitRequest) Reset() {
 	*x = InitRequest{}
-	mi := &file_realmlogv1_store_proto_msgTypes[28]
+	mi := &file_realmlogv1_store_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2574,7 +3157,7 @@ func (x *InitRequest) String() string {
 func (*InitRequest) ProtoMessage() {}
 
 func (x *InitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[28]
+	mi := &file_realmlogv1_store_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2587,7 +3170,43 @@ func (x *InitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitRequest.ProtoReflect.Descriptor instead.
 func (*InitRequest) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{28}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{33}
+}
+
+type AdoptRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdoptRequest) Reset() {
+	*x = AdoptRequest{}
+	mi := &file_realmlogv1_store_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdoptRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdoptRequest) ProtoMessage() {}
+
+func (x *AdoptRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_realmlogv1_store_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdoptRequest.ProtoReflect.Descriptor instead.
+func (*AdoptRequest) Descriptor() ([]byte, []int) {
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{34}
 }
 
 type RemoveMemberRequest struct {
@@ -2599,7 +3218,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_realmlogv1_store_proto_msgTypes[29]
+	mi := &file_realmlogv1_store_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2611,7 +3230,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[29]
+	mi := &file_realmlogv1_store_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2624,7 +3243,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{29}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RemoveMemberRequest) GetName() string {
@@ -2642,7 +3261,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_realmlogv1_store_proto_msgTypes[30]
+	mi := &file_realmlogv1_store_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2654,7 +3273,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[30]
+	mi := &file_realmlogv1_store_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2667,22 +3286,29 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{30}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{36}
 }
 
 var File_realmlogv1_store_proto protoreflect.FileDescriptor
 
 const file_realmlogv1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x16realmlogv1/store.proto\x12\vrealmlog.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17realmlogv1/health.proto\"\xd5\x01\n" +
+	"\x16realmlogv1/store.proto\x12\vrealmlog.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17realmlogv1/health.proto\"\x9e\x02\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x16\n" +
 	"\x06stream\x18\x03 \x01(\tR\x06stream\x12,\n" +
 	"\x0fcurrent_version\x18\x04 \x01(\x12H\x00R\x0ecurrentVersion\x88\x01\x01\x12\x18\n" +
 	"\ahistory\x18\x05 \x01(\x06R\ahistory\x12*\n" +
-	"\x04lost\x18\x06 \x01(\v2\x16.realmlog.v1.LostRangeR\x04lostB\x12\n" +
-	"\x10_current_version\"\x87\x01\n" +
+	"\x04lost\x18\x06 \x01(\v2\x16.realmlog.v1.LostRangeR\x04lost\x12#\n" +
+	"\rrewound_token\x18\a \x01(\tR\frewoundToken\x12\"\n" +
+	"\x03gap\x18\b \x01(\v2\x10.realmlog.v1.GapR\x03gapB\x12\n" +
+	"\x10_current_version\"\x86\x01\n" +
+	"\x03Gap\x12\x10\n" +
+	"\x03log\x18\x01 \x01(\tR\x03log\x12%\n" +
+	"\x0efirst_position\x18\x02 \x01(\x04R\rfirstPosition\x12#\n" +
+	"\rlast_position\x18\x03 \x01(\x04R\flastPosition\x12!\n" +
+	"\fresume_after\x18\x04 \x01(\x04R\vresumeAfter\"\x87\x01\n" +
 	"\tLostRange\x12\x14\n" +
 	"\x05realm\x18\x01 \x01(\tR\x05realm\x12%\n" +
 	"\x0efirst_position\x18\x02 \x01(\x04R\rfirstPosition\x12#\n" +
@@ -2694,21 +3320,26 @@ const file_realmlogv1_store_proto_rawDesc = "" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x1a\n" +
 	"\bmetadata\x18\x04 \x01(\fR\bmetadata\x12\x16\n" +
 	"\x06binary\x18\x05 \x01(\bR\x06binary\x12\x12\n" +
-	"\x04seal\x18\x06 \x01(\bR\x04seal\"\xe7\x01\n" +
+	"\x04seal\x18\x06 \x01(\bR\x04seal\"\xa4\x02\n" +
 	"\fStreamAppend\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12:\n" +
 	"\vexpectation\x18\x02 \x01(\x0e2\x18.realmlog.v1.ExpectationR\vexpectation\x12)\n" +
 	"\x10expected_version\x18\x03 \x01(\x03R\x0fexpectedVersion\x12-\n" +
 	"\x06events\x18\x04 \x03(\v2\x15.realmlog.v1.NewEventR\x06events\x12)\n" +
-	"\x10expected_history\x18\x05 \x01(\x06R\x0fexpectedHistory\"D\n" +
+	"\x10expected_history\x18\x05 \x01(\x06R\x0fexpectedHistory\x12;\n" +
+	"\fon_duplicate\x18\x06 \x01(\x0e2\x18.realmlog.v1.OnDuplicateR\vonDuplicate\"D\n" +
 	"\rAppendRequest\x123\n" +
-	"\aappends\x18\x01 \x03(\v2\x19.realmlog.v1.StreamAppendR\aappends\"\xaa\x01\n" +
+	"\aappends\x18\x01 \x03(\v2\x19.realmlog.v1.StreamAppendR\aappends\"\xdc\x01\n" +
 	"\fAppendResult\x12#\n" +
 	"\rfirst_version\x18\x01 \x01(\x12R\ffirstVersion\x12!\n" +
 	"\flast_version\x18\x02 \x01(\x12R\vlastVersion\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x1c\n" +
 	"\tduplicate\x18\x04 \x01(\bR\tduplicate\x12\x18\n" +
-	"\ahistory\x18\x05 \x01(\x06R\ahistory\"E\n" +
+	"\ahistory\x18\x05 \x01(\x06R\ahistory\x120\n" +
+	"\x06events\x18\x06 \x03(\v2\x18.realmlog.v1.EventResultR\x06events\"E\n" +
+	"\vEventResult\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x12R\aversion\x12\x1c\n" +
+	"\tduplicate\x18\x02 \x01(\bR\tduplicate\"E\n" +
 	"\x0eAppendResponse\x123\n" +
 	"\aresults\x18\x01 \x03(\v2\x19.realmlog.v1.AppendResultR\aresults\"\x8a\x01\n" +
 	"\vAppendBatch\x126\n" +
@@ -2751,16 +3382,14 @@ const file_realmlogv1_store_proto_rawDesc = "" +
 	"\ahistory\x18\n" +
 	" \x01(\x06R\ahistoryB\x0f\n" +
 	"\r_from_versionB\x0e\n" +
-	"\f_founding_idJ\x04\b\b\x10\t\"\xe7\x01\n" +
+	"\f_founding_idJ\x04\b\b\x10\t\"\xcc\x01\n" +
 	"\n" +
 	"StreamPage\x12*\n" +
 	"\x06events\x18\x01 \x03(\v2\x12.realmlog.v1.EventR\x06events\x12!\n" +
 	"\flast_version\x18\x02 \x01(\x12R\vlastVersion\x12\x16\n" +
 	"\x06sealed\x18\x03 \x01(\bR\x06sealed\x121\n" +
-	"\x06mirror\x18\x04 \x01(\v2\x19.realmlog.v1.MirrorStatusR\x06mirror\x12\x1f\n" +
-	"\vfounding_id\x18\x06 \x01(\tR\n" +
-	"foundingId\x12\x18\n" +
-	"\ahistory\x18\a \x01(\x06R\ahistoryJ\x04\b\x05\x10\x06\"\x8d\x05\n" +
+	"\x06mirror\x18\x04 \x01(\v2\x19.realmlog.v1.MirrorStatusR\x06mirror\x12\x18\n" +
+	"\ahistory\x18\a \x01(\x06R\ahistoryJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\x98\x06\n" +
 	"\x11ReadEventsRequest\x12\x14\n" +
 	"\x05realm\x18\x01 \x01(\tR\x05realm\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x1a\n" +
@@ -2781,21 +3410,29 @@ const file_realmlogv1_store_proto_rawDesc = "" +
 	"\aorigins\x18\x10 \x03(\tR\aorigins\x12%\n" +
 	"\x0estream_pattern\x18\x11 \x01(\tR\rstreamPattern\x12*\n" +
 	"\x11plan_after_events\x18\x12 \x01(\x04R\x0fplanAfterEvents\x12+\n" +
-	"\x11required_prefixes\x18\x13 \x03(\tR\x10requiredPrefixesB\x14\n" +
+	"\x11required_prefixes\x18\x13 \x03(\tR\x10requiredPrefixes\x12\x16\n" +
+	"\x06strict\x18\x14 \x01(\bR\x06strict\x12!\n" +
+	"\ftoken_format\x18\x1e \x01(\tR\vtokenFormat\x122\n" +
+	"\x15compacts_later_tokens\x18\x1f \x01(\bR\x13compactsLaterTokens\x12\x1a\n" +
+	"\bpriority\x18  \x01(\bR\bpriorityB\x14\n" +
 	"\x12_since_unix_microsB\x14\n" +
 	"\x12_until_unix_microsB\x0e\n" +
-	"\f_founding_idJ\x04\b\f\x10\r\"\xeb\x01\n" +
+	"\f_founding_idJ\x04\b\f\x10\r\"\xff\x01\n" +
 	"\tEventPage\x12*\n" +
 	"\x06events\x18\x01 \x03(\v2\x12.realmlog.v1.EventR\x06events\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\bR\x03end\x121\n" +
-	"\x06mirror\x18\x04 \x01(\v2\x19.realmlog.v1.MirrorStatusR\x06mirror\x12\x1f\n" +
-	"\vfounding_id\x18\x06 \x01(\tR\n" +
-	"foundingId\x12\x18\n" +
+	"\x06mirror\x18\x04 \x01(\v2\x19.realmlog.v1.MirrorStatusR\x06mirror\x12\x18\n" +
 	"\ahistory\x18\a \x01(\x06R\ahistory\x12\x14\n" +
-	"\x05token\x18\b \x01(\tR\x05tokenJ\x04\b\x05\x10\x06\"n\n" +
+	"\x05token\x18\b \x01(\tR\x05token\x12-\n" +
+	"\x12unverified_origins\x18\t \x03(\tR\x11unverifiedOriginsJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"n\n" +
 	"\x12ListStreamsRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\x03R\x05limit\x12\x14\n" +
+	"\x05stale\x18\x04 \x01(\bR\x05stale\"z\n" +
+	"\x11ReadLatestRequest\x12#\n" +
+	"\rstream_prefix\x18\x01 \x01(\tR\fstreamPrefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\x03R\x05limit\x12\x14\n" +
 	"\x05stale\x18\x04 \x01(\bR\x05stale\"_\n" +
@@ -2807,9 +3444,13 @@ const file_realmlogv1_store_proto_rawDesc = "" +
 	"\n" +
 	"StreamList\x121\n" +
 	"\astreams\x18\x01 \x03(\v2\x17.realmlog.v1.StreamInfoR\astreams\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\bR\x03end\"%\n" +
+	"\x03end\x18\x02 \x01(\bR\x03end\"\x81\x01\n" +
 	"\rStatusRequest\x12\x14\n" +
-	"\x05brief\x18\x01 \x01(\bR\x05brief\"\xe0\x05\n" +
+	"\x05brief\x18\x01 \x01(\bR\x05brief\x12\x16\n" +
+	"\x06realms\x18\x02 \x03(\tR\x06realms\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\tR\x05after\x12\x14\n" +
+	"\x05limit\x18\x04 \x01(\x03R\x05limit\x12\x16\n" +
+	"\x06health\x18\x05 \x01(\tR\x06health\"\x96\a\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05realm\x18\x01 \x01(\tR\x05realm\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x14\n" +
@@ -2830,9 +3471,27 @@ const file_realmlogv1_store_proto_rawDesc = "" +
 	"\x05clock\x18\x10 \x01(\v2\x18.realmlog.v1.ClockStatusR\x05clock\x12+\n" +
 	"\x11discarded_appends\x18\x11 \x01(\x04R\x10discardedAppends\x12:\n" +
 	"\tplacement\x18\x12 \x01(\v2\x1c.realmlog.v1.PlacementStatusR\tplacement\x124\n" +
-	"\astorage\x18\x13 \x01(\v2\x1a.realmlog.v1.StorageStatusR\astorage\x12#\n" +
+	"\astorage\x18\x13 \x01(\v2\x1a.realmlog.v1.StorageStatusR\astorage\x12\x1d\n" +
+	"\n" +
+	"next_after\x18( \x01(\tR\tnextAfter\x12#\n" +
 	"\rread_prefixes\x18\x14 \x03(\tR\freadPrefixes\x12\x12\n" +
-	"\x04user\x18\x15 \x01(\tR\x04user\"\xfd\x01\n" +
+	"\x04user\x18\x15 \x01(\tR\x04user\x12'\n" +
+	"\x0fawaits_adoption\x18\x16 \x01(\bR\x0eawaitsAdoption\x127\n" +
+	"\bfailover\x18\x17 \x01(\v2\x1b.realmlog.v1.FailoverStatusR\bfailover\x123\n" +
+	"\tancestors\x18\x1e \x03(\v2\x15.realmlog.v1.AncestorR\tancestors\"P\n" +
+	"\bAncestor\x12\x18\n" +
+	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x14\n" +
+	"\x05whole\x18\x02 \x01(\bR\x05whole\x12\x14\n" +
+	"\x05first\x18\x03 \x01(\bR\x05first\"\xc6\x01\n" +
+	"\x0eFailoverStatus\x12\x18\n" +
+	"\astandby\x18\x01 \x01(\bR\astandby\x12\x16\n" +
+	"\x06linked\x18\x02 \x01(\bR\x06linked\x12\x1f\n" +
+	"\vlag_seconds\x18\x03 \x01(\x01R\n" +
+	"lagSeconds\x12\x1d\n" +
+	"\n" +
+	"lag_events\x18\x04 \x01(\x04R\tlagEvents\x12\x16\n" +
+	"\x06fenced\x18\x05 \x01(\bR\x06fenced\x12*\n" +
+	"\x04lost\x18\x06 \x03(\v2\x16.realmlog.v1.LostRangeR\x04lost\"\xd7\x03\n" +
 	"\rStorageStatus\x12\x1d\n" +
 	"\n" +
 	"used_bytes\x18\x01 \x01(\x03R\tusedBytes\x12!\n" +
@@ -2840,7 +3499,12 @@ const file_realmlogv1_store_proto_rawDesc = "" +
 	"\ablocker\x18\x03 \x01(\tR\ablocker\x12+\n" +
 	"\x0fdays_until_full\x18\x04 \x01(\x01H\x00R\rdaysUntilFull\x88\x01\x01\x12#\n" +
 	"\rarchive_error\x18\x05 \x01(\tR\farchiveError\x12*\n" +
-	"\x04logs\x18\x06 \x03(\v2\x16.realmlog.v1.StoredLogR\x04logsB\x12\n" +
+	"\x04logs\x18\x06 \x03(\v2\x16.realmlog.v1.StoredLogR\x04logs\x129\n" +
+	"\x19restore_point_age_seconds\x18\a \x01(\x01R\x16restorePointAgeSeconds\x12=\n" +
+	"\x1bmirrors_archive_age_seconds\x18\b \x01(\x01R\x18mirrorsArchiveAgeSeconds\x128\n" +
+	"\x18archive_interval_seconds\x18\t \x01(\x01R\x16archiveIntervalSeconds\x12$\n" +
+	"\x04gaps\x18\n" +
+	" \x03(\v2\x10.realmlog.v1.GapR\x04gapsB\x12\n" +
 	"\x10_days_until_full\"~\n" +
 	"\tStoredLog\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
@@ -2854,13 +3518,14 @@ const file_realmlogv1_store_proto_rawDesc = "" +
 	"\rNodePlacement\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06events\x18\x02 \x01(\x04R\x06events\x12\x1a\n" +
-	"\bdraining\x18\x03 \x01(\bR\bdraining\"\x95\x02\n" +
+	"\bdraining\x18\x03 \x01(\bR\bdraining\"\xc4\x02\n" +
 	"\vClockStatus\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12+\n" +
 	"\x03age\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x03age\x12>\n" +
 	"\rsystem_offset\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\fsystemOffset\x12G\n" +
 	"\x12commit_time_offset\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x10commitTimeOffset\x12 \n" +
-	"\vunconfirmed\x18\x05 \x01(\bR\vunconfirmed\"\xf1\x01\n" +
+	"\vunconfirmed\x18\x05 \x01(\bR\vunconfirmed\x12-\n" +
+	"\x04step\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x04step\"\xf1\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12!\n" +
@@ -2869,7 +3534,7 @@ const file_realmlogv1_store_proto_rawDesc = "" +
 	"\alearner\x18\x05 \x01(\bR\alearner\x12\x1c\n" +
 	"\treachable\x18\x06 \x01(\bR\treachable\x12\x18\n" +
 	"\aserving\x18\a \x01(\bR\aserving\x12\x18\n" +
-	"\astorage\x18\b \x01(\bR\astorage\"\xfb\x02\n" +
+	"\astorage\x18\b \x01(\bR\astorage\"\xc2\x03\n" +
 	"\fMirrorStatus\x12\x14\n" +
 	"\x05realm\x18\x01 \x01(\tR\x05realm\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12'\n" +
@@ -2881,7 +3546,9 @@ const file_realmlogv1_store_proto_rawDesc = "" +
 	"\bfiltered\x18\b \x01(\bR\bfiltered\x12\x18\n" +
 	"\aretired\x18\t \x01(\bR\aretired\x120\n" +
 	"\x06health\x18\n" +
-	" \x01(\v2\x18.realmlog.v1.RealmHealthR\x06health\"\xde\x03\n" +
+	" \x01(\v2\x18.realmlog.v1.RealmHealthR\x06health\x12+\n" +
+	"\x11priority_position\x18\v \x01(\x04R\x10priorityPosition\x12\x18\n" +
+	"\aprimary\x18\f \x01(\tR\aprimary\"\xbb\x03\n" +
 	"\n" +
 	"LinkStatus\x12\x14\n" +
 	"\x05realm\x18\x01 \x01(\tR\x05realm\x12\x1c\n" +
@@ -2896,10 +3563,10 @@ const file_realmlogv1_store_proto_rawDesc = "" +
 	"remoteNode\x12%\n" +
 	"\x0eformat_version\x18\n" +
 	" \x01(\rR\rformatVersion\x12'\n" +
-	"\x0frejects_history\x18\v \x01(\bR\x0erejectsHistory\x12'\n" +
-	"\x0fexceeds_exports\x18\f \x01(\bR\x0eexceedsExportsB\x10\n" +
-	"\x0e_drain_seconds\"\r\n" +
-	"\vInitRequest\")\n" +
+	"\x0frejects_history\x18\v \x01(\bR\x0erejectsHistoryB\x10\n" +
+	"\x0e_drain_secondsJ\x04\b\f\x10\r\"\r\n" +
+	"\vInitRequest\"\x0e\n" +
+	"\fAdoptRequest\")\n" +
 	"\x13RemoveMemberRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x0f\n" +
 	"\rAdminResponse*\x92\x01\n" +
@@ -2908,7 +3575,10 @@ const file_realmlogv1_store_proto_rawDesc = "" +
 	"\x13EXPECTATION_VERSION\x10\x01\x12\x19\n" +
 	"\x15EXPECTATION_NO_STREAM\x10\x02\x12\x13\n" +
 	"\x0fEXPECTATION_ANY\x10\x03\x12\x1d\n" +
-	"\x19EXPECTATION_STREAM_EXISTS\x10\x042\xc8\x04\n" +
+	"\x19EXPECTATION_STREAM_EXISTS\x10\x04*B\n" +
+	"\vOnDuplicate\x12\x1c\n" +
+	"\x18ON_DUPLICATE_UNSPECIFIED\x10\x00\x12\x15\n" +
+	"\x11ON_DUPLICATE_SKIP\x10\x012\x8e\x05\n" +
 	"\x05Store\x12A\n" +
 	"\x06Append\x12\x1a.realmlog.v1.AppendRequest\x1a\x1b.realmlog.v1.AppendResponse\x12M\n" +
 	"\fAppendStream\x12\x18.realmlog.v1.AppendBatch\x1a\x1f.realmlog.v1.AppendOutcomeBatch(\x010\x01\x12E\n" +
@@ -2918,10 +3588,13 @@ const file_realmlogv1_store_proto_rawDesc = "" +
 	"ReadEvents\x12\x1e.realmlog.v1.ReadEventsRequest\x1a\x16.realmlog.v1.EventPage\x12L\n" +
 	"\x0fSubscribeStream\x12\x1e.realmlog.v1.ReadStreamRequest\x1a\x17.realmlog.v1.StreamPage0\x01\x12K\n" +
 	"\x0fSubscribeEvents\x12\x1e.realmlog.v1.ReadEventsRequest\x1a\x16.realmlog.v1.EventPage0\x01\x12G\n" +
-	"\vListStreams\x12\x1f.realmlog.v1.ListStreamsRequest\x1a\x17.realmlog.v1.StreamList\x12<\n" +
-	"\tGetStatus\x12\x1a.realmlog.v1.StatusRequest\x1a\x13.realmlog.v1.Status2\xd1\x01\n" +
+	"\vListStreams\x12\x1f.realmlog.v1.ListStreamsRequest\x1a\x17.realmlog.v1.StreamList\x12D\n" +
+	"\n" +
+	"ReadLatest\x12\x1e.realmlog.v1.ReadLatestRequest\x1a\x16.realmlog.v1.EventPage\x12<\n" +
+	"\tGetStatus\x12\x1a.realmlog.v1.StatusRequest\x1a\x13.realmlog.v1.Status2\x91\x02\n" +
 	"\x05Admin\x12<\n" +
-	"\x04Init\x12\x18.realmlog.v1.InitRequest\x1a\x1a.realmlog.v1.AdminResponse\x12<\n" +
+	"\x04Init\x12\x18.realmlog.v1.InitRequest\x1a\x1a.realmlog.v1.AdminResponse\x12>\n" +
+	"\x05Adopt\x12\x19.realmlog.v1.AdoptRequest\x1a\x1a.realmlog.v1.AdminResponse\x12<\n" +
 	"\tAddMember\x12\x13.realmlog.v1.Member\x1a\x1a.realmlog.v1.AdminResponse\x12L\n" +
 	"\fRemoveMember\x12 .realmlog.v1.RemoveMemberRequest\x1a\x1a.realmlog.v1.AdminResponseB,Z*github.com/kolvana/realmlog/api/realmlogv1b\x06proto3"
 
@@ -2937,102 +3610,121 @@ func file_realmlogv1_store_proto_rawDescGZIP() []byte {
 	return file_realmlogv1_store_proto_rawDescData
 }
 
-var file_realmlogv1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_realmlogv1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_realmlogv1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_realmlogv1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_realmlogv1_store_proto_goTypes = []any{
 	(Expectation)(0),              // 0: realmlog.v1.Expectation
-	(*Error)(nil),                 // 1: realmlog.v1.Error
-	(*LostRange)(nil),             // 2: realmlog.v1.LostRange
-	(*NewEvent)(nil),              // 3: realmlog.v1.NewEvent
-	(*StreamAppend)(nil),          // 4: realmlog.v1.StreamAppend
-	(*AppendRequest)(nil),         // 5: realmlog.v1.AppendRequest
-	(*AppendResult)(nil),          // 6: realmlog.v1.AppendResult
-	(*AppendResponse)(nil),        // 7: realmlog.v1.AppendResponse
-	(*AppendBatch)(nil),           // 8: realmlog.v1.AppendBatch
-	(*AppendOutcome)(nil),         // 9: realmlog.v1.AppendOutcome
-	(*AppendOutcomeBatch)(nil),    // 10: realmlog.v1.AppendOutcomeBatch
-	(*Event)(nil),                 // 11: realmlog.v1.Event
-	(*ReadStreamRequest)(nil),     // 12: realmlog.v1.ReadStreamRequest
-	(*StreamPage)(nil),            // 13: realmlog.v1.StreamPage
-	(*ReadEventsRequest)(nil),     // 14: realmlog.v1.ReadEventsRequest
-	(*EventPage)(nil),             // 15: realmlog.v1.EventPage
-	(*ListStreamsRequest)(nil),    // 16: realmlog.v1.ListStreamsRequest
-	(*StreamInfo)(nil),            // 17: realmlog.v1.StreamInfo
-	(*StreamList)(nil),            // 18: realmlog.v1.StreamList
-	(*StatusRequest)(nil),         // 19: realmlog.v1.StatusRequest
-	(*Status)(nil),                // 20: realmlog.v1.Status
-	(*StorageStatus)(nil),         // 21: realmlog.v1.StorageStatus
-	(*StoredLog)(nil),             // 22: realmlog.v1.StoredLog
-	(*PlacementStatus)(nil),       // 23: realmlog.v1.PlacementStatus
-	(*NodePlacement)(nil),         // 24: realmlog.v1.NodePlacement
-	(*ClockStatus)(nil),           // 25: realmlog.v1.ClockStatus
-	(*Member)(nil),                // 26: realmlog.v1.Member
-	(*MirrorStatus)(nil),          // 27: realmlog.v1.MirrorStatus
-	(*LinkStatus)(nil),            // 28: realmlog.v1.LinkStatus
-	(*InitRequest)(nil),           // 29: realmlog.v1.InitRequest
-	(*RemoveMemberRequest)(nil),   // 30: realmlog.v1.RemoveMemberRequest
-	(*AdminResponse)(nil),         // 31: realmlog.v1.AdminResponse
-	(*timestamppb.Timestamp)(nil), // 32: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 33: google.protobuf.Duration
-	(*RealmHealth)(nil),           // 34: realmlog.v1.RealmHealth
+	(OnDuplicate)(0),              // 1: realmlog.v1.OnDuplicate
+	(*Error)(nil),                 // 2: realmlog.v1.Error
+	(*Gap)(nil),                   // 3: realmlog.v1.Gap
+	(*LostRange)(nil),             // 4: realmlog.v1.LostRange
+	(*NewEvent)(nil),              // 5: realmlog.v1.NewEvent
+	(*StreamAppend)(nil),          // 6: realmlog.v1.StreamAppend
+	(*AppendRequest)(nil),         // 7: realmlog.v1.AppendRequest
+	(*AppendResult)(nil),          // 8: realmlog.v1.AppendResult
+	(*EventResult)(nil),           // 9: realmlog.v1.EventResult
+	(*AppendResponse)(nil),        // 10: realmlog.v1.AppendResponse
+	(*AppendBatch)(nil),           // 11: realmlog.v1.AppendBatch
+	(*AppendOutcome)(nil),         // 12: realmlog.v1.AppendOutcome
+	(*AppendOutcomeBatch)(nil),    // 13: realmlog.v1.AppendOutcomeBatch
+	(*Event)(nil),                 // 14: realmlog.v1.Event
+	(*ReadStreamRequest)(nil),     // 15: realmlog.v1.ReadStreamRequest
+	(*StreamPage)(nil),            // 16: realmlog.v1.StreamPage
+	(*ReadEventsRequest)(nil),     // 17: realmlog.v1.ReadEventsRequest
+	(*EventPage)(nil),             // 18: realmlog.v1.EventPage
+	(*ListStreamsRequest)(nil),    // 19: realmlog.v1.ListStreamsRequest
+	(*ReadLatestRequest)(nil),     // 20: realmlog.v1.ReadLatestRequest
+	(*StreamInfo)(nil),            // 21: realmlog.v1.StreamInfo
+	(*StreamList)(nil),            // 22: realmlog.v1.StreamList
+	(*StatusRequest)(nil),         // 23: realmlog.v1.StatusRequest
+	(*Status)(nil),                // 24: realmlog.v1.Status
+	(*Ancestor)(nil),              // 25: realmlog.v1.Ancestor
+	(*FailoverStatus)(nil),        // 26: realmlog.v1.FailoverStatus
+	(*StorageStatus)(nil),         // 27: realmlog.v1.StorageStatus
+	(*StoredLog)(nil),             // 28: realmlog.v1.StoredLog
+	(*PlacementStatus)(nil),       // 29: realmlog.v1.PlacementStatus
+	(*NodePlacement)(nil),         // 30: realmlog.v1.NodePlacement
+	(*ClockStatus)(nil),           // 31: realmlog.v1.ClockStatus
+	(*Member)(nil),                // 32: realmlog.v1.Member
+	(*MirrorStatus)(nil),          // 33: realmlog.v1.MirrorStatus
+	(*LinkStatus)(nil),            // 34: realmlog.v1.LinkStatus
+	(*InitRequest)(nil),           // 35: realmlog.v1.InitRequest
+	(*AdoptRequest)(nil),          // 36: realmlog.v1.AdoptRequest
+	(*RemoveMemberRequest)(nil),   // 37: realmlog.v1.RemoveMemberRequest
+	(*AdminResponse)(nil),         // 38: realmlog.v1.AdminResponse
+	(*timestamppb.Timestamp)(nil), // 39: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 40: google.protobuf.Duration
+	(*RealmHealth)(nil),           // 41: realmlog.v1.RealmHealth
 }
 var file_realmlogv1_store_proto_depIdxs = []int32{
-	2,  // 0: realmlog.v1.Error.lost:type_name -> realmlog.v1.LostRange
-	0,  // 1: realmlog.v1.StreamAppend.expectation:type_name -> realmlog.v1.Expectation
-	3,  // 2: realmlog.v1.StreamAppend.events:type_name -> realmlog.v1.NewEvent
-	4,  // 3: realmlog.v1.AppendRequest.appends:type_name -> realmlog.v1.StreamAppend
-	6,  // 4: realmlog.v1.AppendResponse.results:type_name -> realmlog.v1.AppendResult
-	5,  // 5: realmlog.v1.AppendBatch.requests:type_name -> realmlog.v1.AppendRequest
-	6,  // 6: realmlog.v1.AppendOutcome.results:type_name -> realmlog.v1.AppendResult
-	1,  // 7: realmlog.v1.AppendOutcome.error:type_name -> realmlog.v1.Error
-	9,  // 8: realmlog.v1.AppendOutcomeBatch.outcomes:type_name -> realmlog.v1.AppendOutcome
-	11, // 9: realmlog.v1.StreamPage.events:type_name -> realmlog.v1.Event
-	27, // 10: realmlog.v1.StreamPage.mirror:type_name -> realmlog.v1.MirrorStatus
-	11, // 11: realmlog.v1.EventPage.events:type_name -> realmlog.v1.Event
-	27, // 12: realmlog.v1.EventPage.mirror:type_name -> realmlog.v1.MirrorStatus
-	17, // 13: realmlog.v1.StreamList.streams:type_name -> realmlog.v1.StreamInfo
-	26, // 14: realmlog.v1.Status.members:type_name -> realmlog.v1.Member
-	27, // 15: realmlog.v1.Status.mirrors:type_name -> realmlog.v1.MirrorStatus
-	28, // 16: realmlog.v1.Status.links:type_name -> realmlog.v1.LinkStatus
-	25, // 17: realmlog.v1.Status.clock:type_name -> realmlog.v1.ClockStatus
-	23, // 18: realmlog.v1.Status.placement:type_name -> realmlog.v1.PlacementStatus
-	21, // 19: realmlog.v1.Status.storage:type_name -> realmlog.v1.StorageStatus
-	22, // 20: realmlog.v1.StorageStatus.logs:type_name -> realmlog.v1.StoredLog
-	24, // 21: realmlog.v1.PlacementStatus.nodes:type_name -> realmlog.v1.NodePlacement
-	32, // 22: realmlog.v1.ClockStatus.time:type_name -> google.protobuf.Timestamp
-	33, // 23: realmlog.v1.ClockStatus.age:type_name -> google.protobuf.Duration
-	33, // 24: realmlog.v1.ClockStatus.system_offset:type_name -> google.protobuf.Duration
-	33, // 25: realmlog.v1.ClockStatus.commit_time_offset:type_name -> google.protobuf.Duration
-	32, // 26: realmlog.v1.MirrorStatus.last_contact:type_name -> google.protobuf.Timestamp
-	34, // 27: realmlog.v1.MirrorStatus.health:type_name -> realmlog.v1.RealmHealth
-	32, // 28: realmlog.v1.LinkStatus.last_contact:type_name -> google.protobuf.Timestamp
-	5,  // 29: realmlog.v1.Store.Append:input_type -> realmlog.v1.AppendRequest
-	8,  // 30: realmlog.v1.Store.AppendStream:input_type -> realmlog.v1.AppendBatch
-	12, // 31: realmlog.v1.Store.ReadStream:input_type -> realmlog.v1.ReadStreamRequest
-	14, // 32: realmlog.v1.Store.ReadEvents:input_type -> realmlog.v1.ReadEventsRequest
-	12, // 33: realmlog.v1.Store.SubscribeStream:input_type -> realmlog.v1.ReadStreamRequest
-	14, // 34: realmlog.v1.Store.SubscribeEvents:input_type -> realmlog.v1.ReadEventsRequest
-	16, // 35: realmlog.v1.Store.ListStreams:input_type -> realmlog.v1.ListStreamsRequest
-	19, // 36: realmlog.v1.Store.GetStatus:input_type -> realmlog.v1.StatusRequest
-	29, // 37: realmlog.v1.Admin.Init:input_type -> realmlog.v1.InitRequest
-	26, // 38: realmlog.v1.Admin.AddMember:input_type -> realmlog.v1.Member
-	30, // 39: realmlog.v1.Admin.RemoveMember:input_type -> realmlog.v1.RemoveMemberRequest
-	7,  // 40: realmlog.v1.Store.Append:output_type -> realmlog.v1.AppendResponse
-	10, // 41: realmlog.v1.Store.AppendStream:output_type -> realmlog.v1.AppendOutcomeBatch
-	13, // 42: realmlog.v1.Store.ReadStream:output_type -> realmlog.v1.StreamPage
-	15, // 43: realmlog.v1.Store.ReadEvents:output_type -> realmlog.v1.EventPage
-	13, // 44: realmlog.v1.Store.SubscribeStream:output_type -> realmlog.v1.StreamPage
-	15, // 45: realmlog.v1.Store.SubscribeEvents:output_type -> realmlog.v1.EventPage
-	18, // 46: realmlog.v1.Store.ListStreams:output_type -> realmlog.v1.StreamList
-	20, // 47: realmlog.v1.Store.GetStatus:output_type -> realmlog.v1.Status
-	31, // 48: realmlog.v1.Admin.Init:output_type -> realmlog.v1.AdminResponse
-	31, // 49: realmlog.v1.Admin.AddMember:output_type -> realmlog.v1.AdminResponse
-	31, // 50: realmlog.v1.Admin.RemoveMember:output_type -> realmlog.v1.AdminResponse
-	40, // [40:51] is the sub-list for method output_type
-	29, // [29:40] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	4,  // 0: realmlog.v1.Error.lost:type_name -> realmlog.v1.LostRange
+	3,  // 1: realmlog.v1.Error.gap:type_name -> realmlog.v1.Gap
+	0,  // 2: realmlog.v1.StreamAppend.expectation:type_name -> realmlog.v1.Expectation
+	5,  // 3: realmlog.v1.StreamAppend.events:type_name -> realmlog.v1.NewEvent
+	1,  // 4: realmlog.v1.StreamAppend.on_duplicate:type_name -> realmlog.v1.OnDuplicate
+	6,  // 5: realmlog.v1.AppendRequest.appends:type_name -> realmlog.v1.StreamAppend
+	9,  // 6: realmlog.v1.AppendResult.events:type_name -> realmlog.v1.EventResult
+	8,  // 7: realmlog.v1.AppendResponse.results:type_name -> realmlog.v1.AppendResult
+	7,  // 8: realmlog.v1.AppendBatch.requests:type_name -> realmlog.v1.AppendRequest
+	8,  // 9: realmlog.v1.AppendOutcome.results:type_name -> realmlog.v1.AppendResult
+	2,  // 10: realmlog.v1.AppendOutcome.error:type_name -> realmlog.v1.Error
+	12, // 11: realmlog.v1.AppendOutcomeBatch.outcomes:type_name -> realmlog.v1.AppendOutcome
+	14, // 12: realmlog.v1.StreamPage.events:type_name -> realmlog.v1.Event
+	33, // 13: realmlog.v1.StreamPage.mirror:type_name -> realmlog.v1.MirrorStatus
+	14, // 14: realmlog.v1.EventPage.events:type_name -> realmlog.v1.Event
+	33, // 15: realmlog.v1.EventPage.mirror:type_name -> realmlog.v1.MirrorStatus
+	21, // 16: realmlog.v1.StreamList.streams:type_name -> realmlog.v1.StreamInfo
+	32, // 17: realmlog.v1.Status.members:type_name -> realmlog.v1.Member
+	33, // 18: realmlog.v1.Status.mirrors:type_name -> realmlog.v1.MirrorStatus
+	34, // 19: realmlog.v1.Status.links:type_name -> realmlog.v1.LinkStatus
+	31, // 20: realmlog.v1.Status.clock:type_name -> realmlog.v1.ClockStatus
+	29, // 21: realmlog.v1.Status.placement:type_name -> realmlog.v1.PlacementStatus
+	27, // 22: realmlog.v1.Status.storage:type_name -> realmlog.v1.StorageStatus
+	26, // 23: realmlog.v1.Status.failover:type_name -> realmlog.v1.FailoverStatus
+	25, // 24: realmlog.v1.Status.ancestors:type_name -> realmlog.v1.Ancestor
+	4,  // 25: realmlog.v1.FailoverStatus.lost:type_name -> realmlog.v1.LostRange
+	28, // 26: realmlog.v1.StorageStatus.logs:type_name -> realmlog.v1.StoredLog
+	3,  // 27: realmlog.v1.StorageStatus.gaps:type_name -> realmlog.v1.Gap
+	30, // 28: realmlog.v1.PlacementStatus.nodes:type_name -> realmlog.v1.NodePlacement
+	39, // 29: realmlog.v1.ClockStatus.time:type_name -> google.protobuf.Timestamp
+	40, // 30: realmlog.v1.ClockStatus.age:type_name -> google.protobuf.Duration
+	40, // 31: realmlog.v1.ClockStatus.system_offset:type_name -> google.protobuf.Duration
+	40, // 32: realmlog.v1.ClockStatus.commit_time_offset:type_name -> google.protobuf.Duration
+	40, // 33: realmlog.v1.ClockStatus.step:type_name -> google.protobuf.Duration
+	39, // 34: realmlog.v1.MirrorStatus.last_contact:type_name -> google.protobuf.Timestamp
+	41, // 35: realmlog.v1.MirrorStatus.health:type_name -> realmlog.v1.RealmHealth
+	39, // 36: realmlog.v1.LinkStatus.last_contact:type_name -> google.protobuf.Timestamp
+	7,  // 37: realmlog.v1.Store.Append:input_type -> realmlog.v1.AppendRequest
+	11, // 38: realmlog.v1.Store.AppendStream:input_type -> realmlog.v1.AppendBatch
+	15, // 39: realmlog.v1.Store.ReadStream:input_type -> realmlog.v1.ReadStreamRequest
+	17, // 40: realmlog.v1.Store.ReadEvents:input_type -> realmlog.v1.ReadEventsRequest
+	15, // 41: realmlog.v1.Store.SubscribeStream:input_type -> realmlog.v1.ReadStreamRequest
+	17, // 42: realmlog.v1.Store.SubscribeEvents:input_type -> realmlog.v1.ReadEventsRequest
+	19, // 43: realmlog.v1.Store.ListStreams:input_type -> realmlog.v1.ListStreamsRequest
+	20, // 44: realmlog.v1.Store.ReadLatest:input_type -> realmlog.v1.ReadLatestRequest
+	23, // 45: realmlog.v1.Store.GetStatus:input_type -> realmlog.v1.StatusRequest
+	35, // 46: realmlog.v1.Admin.Init:input_type -> realmlog.v1.InitRequest
+	36, // 47: realmlog.v1.Admin.Adopt:input_type -> realmlog.v1.AdoptRequest
+	32, // 48: realmlog.v1.Admin.AddMember:input_type -> realmlog.v1.Member
+	37, // 49: realmlog.v1.Admin.RemoveMember:input_type -> realmlog.v1.RemoveMemberRequest
+	10, // 50: realmlog.v1.Store.Append:output_type -> realmlog.v1.AppendResponse
+	13, // 51: realmlog.v1.Store.AppendStream:output_type -> realmlog.v1.AppendOutcomeBatch
+	16, // 52: realmlog.v1.Store.ReadStream:output_type -> realmlog.v1.StreamPage
+	18, // 53: realmlog.v1.Store.ReadEvents:output_type -> realmlog.v1.EventPage
+	16, // 54: realmlog.v1.Store.SubscribeStream:output_type -> realmlog.v1.StreamPage
+	18, // 55: realmlog.v1.Store.SubscribeEvents:output_type -> realmlog.v1.EventPage
+	22, // 56: realmlog.v1.Store.ListStreams:output_type -> realmlog.v1.StreamList
+	18, // 57: realmlog.v1.Store.ReadLatest:output_type -> realmlog.v1.EventPage
+	24, // 58: realmlog.v1.Store.GetStatus:output_type -> realmlog.v1.Status
+	38, // 59: realmlog.v1.Admin.Init:output_type -> realmlog.v1.AdminResponse
+	38, // 60: realmlog.v1.Admin.Adopt:output_type -> realmlog.v1.AdminResponse
+	38, // 61: realmlog.v1.Admin.AddMember:output_type -> realmlog.v1.AdminResponse
+	38, // 62: realmlog.v1.Admin.RemoveMember:output_type -> realmlog.v1.AdminResponse
+	50, // [50:63] is the sub-list for method output_type
+	37, // [37:50] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_realmlogv1_store_proto_init() }
@@ -3042,17 +3734,17 @@ func file_realmlogv1_store_proto_init() {
 	}
 	file_realmlogv1_health_proto_init()
 	file_realmlogv1_store_proto_msgTypes[0].OneofWrappers = []any{}
-	file_realmlogv1_store_proto_msgTypes[11].OneofWrappers = []any{}
 	file_realmlogv1_store_proto_msgTypes[13].OneofWrappers = []any{}
-	file_realmlogv1_store_proto_msgTypes[20].OneofWrappers = []any{}
-	file_realmlogv1_store_proto_msgTypes[27].OneofWrappers = []any{}
+	file_realmlogv1_store_proto_msgTypes[15].OneofWrappers = []any{}
+	file_realmlogv1_store_proto_msgTypes[25].OneofWrappers = []any{}
+	file_realmlogv1_store_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_realmlogv1_store_proto_rawDesc), len(file_realmlogv1_store_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   31,
+			NumEnums:      2,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -26,6 +26,7 @@ const (
 	Store_SubscribeStream_FullMethodName = "/realmlog.v1.Store/SubscribeStream"
 	Store_SubscribeEvents_FullMethodName = "/realmlog.v1.Store/SubscribeEvents"
 	Store_ListStreams_FullMethodName     = "/realmlog.v1.Store/ListStreams"
+	Store_ReadLatest_FullMethodName      = "/realmlog.v1.Store/ReadLatest"
 	Store_GetStatus_FullMethodName       = "/realmlog.v1.Store/GetStatus"
 )
 
@@ -48,6 +49,8 @@ type StoreClient interface {
 	// SubscribeEvents sends consecutive pages up to the head or, with wait, indefinitely.
 	SubscribeEvents(ctx context.Context, in *ReadEventsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[EventPage], error)
 	ListStreams(ctx context.Context, in *ListStreamsRequest, opts ...grpc.CallOption) (*StreamList, error)
+	// ReadLatest returns the last event of each stream, in the byte order of their names. The page has only events and end.
+	ReadLatest(ctx context.Context, in *ReadLatestRequest, opts ...grpc.CallOption) (*EventPage, error)
 	GetStatus(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*Status, error)
 }
 
@@ -150,6 +153,16 @@ func (c *storeClient) ListStreams(ctx context.Context, in *ListStreamsRequest, o
 	return out, nil
 }
 
+func (c *storeClient) ReadLatest(ctx context.Context, in *ReadLatestRequest, opts ...grpc.CallOption) (*EventPage, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(EventPage)
+	err := c.cc.Invoke(ctx, Store_ReadLatest_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *storeClient) GetStatus(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*Status, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Status)
@@ -179,6 +192,8 @@ type StoreServer interface {
 	// SubscribeEvents sends consecutive pages up to the head or, with wait, indefinitely.
 	SubscribeEvents(*ReadEventsRequest, grpc.ServerStreamingServer[EventPage]) error
 	ListStreams(context.Context, *ListStreamsRequest) (*StreamList, error)
+	// ReadLatest returns the last event of each stream, in the byte order of their names. The page has only events and end.
+	ReadLatest(context.Context, *ReadLatestRequest) (*EventPage, error)
 	GetStatus(context.Context, *StatusRequest) (*Status, error)
 	mustEmbedUnimplementedStoreServer()
 }
@@ -210,6 +225,9 @@ func (UnimplementedStoreServer) SubscribeEvents(*ReadEventsRequest, grpc.ServerS
 }
 func (UnimplementedStoreServer) ListStreams(context.Context, *ListStreamsRequest) (*StreamList, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListStreams not implemented")
+}
+func (UnimplementedStoreServer) ReadLatest(context.Context, *ReadLatestRequest) (*EventPage, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadLatest not implemented")
 }
 func (UnimplementedStoreServer) GetStatus(context.Context, *StatusRequest) (*Status, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetStatus not implemented")
@@ -336,6 +354,24 @@ func _Store_ListStreams_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Store_ReadLatest_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReadLatestRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServer).ReadLatest(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Store_ReadLatest_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServer).ReadLatest(ctx, req.(*ReadLatestRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Store_GetStatus_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(StatusRequest)
 	if err := dec(in); err != nil {
@@ -378,6 +414,10 @@ var Store_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Store_ListStreams_Handler,
 		},
 		{
+			MethodName: "ReadLatest",
+			Handler:    _Store_ReadLatest_Handler,
+		},
+		{
 			MethodName: "GetStatus",
 			Handler:    _Store_GetStatus_Handler,
 		},
@@ -405,6 +445,7 @@ var Store_ServiceDesc = grpc.ServiceDesc{
 
 const (
 	Admin_Init_FullMethodName         = "/realmlog.v1.Admin/Init"
+	Admin_Adopt_FullMethodName        = "/realmlog.v1.Admin/Adopt"
 	Admin_AddMember_FullMethodName    = "/realmlog.v1.Admin/AddMember"
 	Admin_RemoveMember_FullMethodName = "/realmlog.v1.Admin/RemoveMember"
 )
@@ -416,6 +457,8 @@ const (
 // Admin founds a realm and changes its membership.
 type AdminClient interface {
 	Init(ctx context.Context, in *InitRequest, opts ...grpc.CallOption) (*AdminResponse, error)
+	// Adopt resumes a realm that waits because a majority of its data directories are copies. They must be its latest.
+	Adopt(ctx context.Context, in *AdoptRequest, opts ...grpc.CallOption) (*AdminResponse, error)
 	// AddMember adds a learner, which becomes a voter once it has caught up.
 	AddMember(ctx context.Context, in *Member, opts ...grpc.CallOption) (*AdminResponse, error)
 	RemoveMember(ctx context.Context, in *RemoveMemberRequest, opts ...grpc.CallOption) (*AdminResponse, error)
@@ -433,6 +476,16 @@ func (c *adminClient) Init(ctx context.Context, in *InitRequest, opts ...grpc.Ca
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(AdminResponse)
 	err := c.cc.Invoke(ctx, Admin_Init_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) Adopt(ctx context.Context, in *AdoptRequest, opts ...grpc.CallOption) (*AdminResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AdminResponse)
+	err := c.cc.Invoke(ctx, Admin_Adopt_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -466,6 +519,8 @@ func (c *adminClient) RemoveMember(ctx context.Context, in *RemoveMemberRequest,
 // Admin founds a realm and changes its membership.
 type AdminServer interface {
 	Init(context.Context, *InitRequest) (*AdminResponse, error)
+	// Adopt resumes a realm that waits because a majority of its data directories are copies. They must be its latest.
+	Adopt(context.Context, *AdoptRequest) (*AdminResponse, error)
 	// AddMember adds a learner, which becomes a voter once it has caught up.
 	AddMember(context.Context, *Member) (*AdminResponse, error)
 	RemoveMember(context.Context, *RemoveMemberRequest) (*AdminResponse, error)
@@ -481,6 +536,9 @@ type UnimplementedAdminServer struct{}
 
 func (UnimplementedAdminServer) Init(context.Context, *InitRequest) (*AdminResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Init not implemented")
+}
+func (UnimplementedAdminServer) Adopt(context.Context, *AdoptRequest) (*AdminResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Adopt not implemented")
 }
 func (UnimplementedAdminServer) AddMember(context.Context, *Member) (*AdminResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AddMember not implemented")
@@ -523,6 +581,24 @@ func _Admin_Init_Handler(srv interface{}, ctx context.Context, dec func(interfac
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).Init(ctx, req.(*InitRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_Adopt_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AdoptRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).Adopt(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_Adopt_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).Adopt(ctx, req.(*AdoptRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -573,6 +649,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Init",
 			Handler:    _Admin_Init_Handler,
+		},
+		{
+			MethodName: "Adopt",
+			Handler:    _Admin_Adopt_Handler,
 		},
 		{
 			MethodName: "AddMember",

@@ -3,6 +3,7 @@ module github.com/kolvana/realmlog/benchmarks/peers
 go 1.26.8
 
 require (
+	github.com/eclipse/paho.mqtt.golang v1.5.2
 	github.com/kolvana/realmlog v0.0.0
 	github.com/nats-io/nats.go v1.56.0
 	github.com/spf13/pflag v1.0.10
@@ -55,6 +56,8 @@ require (
 	github.com/prometheus/procfs v0.22.0 // indirect
 	github.com/rs/xid v1.6.0 // indirect
 	github.com/tinylib/msgp v1.6.4 // indirect
+	github.com/twmb/franz-go v1.22.3 // indirect
+	github.com/twmb/franz-go/pkg/kmsg v1.15.1 // indirect
 	github.com/twpayne/go-geom v1.6.1 // indirect
 	github.com/zeebo/xxh3 v1.2.1 // indirect
 	go.etcd.io/raft/v3 v3.7.0 // indirect

@@ -21,6 +21,12 @@ exports:
   - {realms: ["site-*"], prefixes: ["hq/inbox/{realm}/"]}
 listen:
   link: 10.0.0.11:7403
+enrollment:
+  addresses: ["10.0.0.11:7403", "10.0.0.12:7403", "10.0.0.13:7403", "10.0.0.14:7403", "10.0.0.15:7403"]
+  # Keys for the configuration of every enrolled node. See docs/enrollment.md.
+  site:
+    remote_appends:
+      - {realms: [hq], prefixes: ["{site}/"]}
 # Without these keys, nothing is deleted. See docs/archive.md.
 # archive: {url: "s3://realmlog-archive/production"}
 # retention: {max_bytes: 6000000000000}

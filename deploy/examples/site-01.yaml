@@ -1,4 +1,4 @@
-# All nodes of a realm have the same file, except for the key node.
+# A site that is deployed without enrollment. All nodes of a realm have the same file, except for the key node.
 realm: site-01
 node: site-01-1
 data_dir: /var/lib/realmlog

@@ -86,12 +86,30 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The disk of {{ $labels.instance }} will be full within 30 days."
+      - alert: RealmlogDiskFullWithinAWeek
+        expr: realmlog_disk_days_until_full < 7
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} will be full within 7 days. A cut-off site deletes nothing."
       - alert: RealmlogArchiveFailing
         expr: max by (realm) (realmlog_archive_failing) == 1
         for: 5m
         labels: {severity: critical}
         annotations:
           summary: "Realm {{ $labels.realm }} cannot write to its archive. `realmlog status` has the error."
+      - alert: RealmlogRestorePointOld
+        expr: realmlog_restore_point_age_seconds > 3 * realmlog_archive_interval_seconds
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "A restore of realm {{ $labels.realm }} from its archive would lose more than three intervals of its own events."
+      - alert: RealmlogArchiveLagging
+        expr: realmlog_mirrors_archive_age_seconds > 30 * realmlog_archive_interval_seconds
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The mirrors in the archive of realm {{ $labels.realm }} are over 30 intervals old, so retention waits."
       - alert: RealmlogRetentionBlocked
         expr: realmlog_retention_blocked == 1
         for: 15m
@@ -139,16 +157,34 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Realm {{ $labels.realm }} appends faster than its link to {{ $labels.remote_realm }} ships."
+      - alert: RealmlogStandbyLagging
+        expr: min by (realm) (realmlog_standby_lag_seconds) > 30
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The standby is {{ $value }} s behind. A promotion would lose that period of headquarters' own events."
+      - alert: RealmlogStandbyUnlinked
+        expr: max by (realm) (realmlog_standby_linked) == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Realm {{ $labels.realm }} has no link to the other data centre, so sites delete nothing."
+      - alert: RealmlogFenced
+        expr: max by (realm) (realmlog_fenced) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Realm {{ $labels.realm }} is fenced and accepts no appends. Complete the promotion of its standby."
+      - alert: RealmlogEventsSuperseded
+        expr: max by (realm) (delta(realmlog_superseded_events[1d])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A promotion has left out events that headquarters had acknowledged. `realmlog status` at the standby names them."
       - alert: RealmlogMirrorForked
         expr: max by (realm, remote_realm) (realmlog_mirror_forked) == 1
         labels: {severity: critical}
         annotations:
           summary: "The history of {{ $labels.remote_realm }} conflicts with its mirror in {{ $labels.realm }}."
-      - alert: RealmlogExportsExceeded
-        expr: max by (realm, remote_realm) (realmlog_link_exceeds_exports) == 1
-        labels: {severity: warning}
-        annotations:
-          summary: "Realm {{ $labels.remote_realm }} gets the whole log of {{ $labels.realm }} until both are upgraded."
       - alert: RealmlogHistoryRejected
         expr: max by (realm, remote_realm) (realmlog_link_history_rejected) == 1
         labels: {severity: critical}

@@ -21,15 +21,13 @@ func main() {
 	endpoints := flag.String("endpoint", os.Getenv("REALMLOG_ENDPOINT"), "comma-separated addresses of headquarters")
 	path := flag.String("database", "stock.db", "path of the SQLite database")
 	leaseTimeout := flag.Duration("lease-timeout", api.DefaultGroupLease, "time until a failed instance is replaced")
-	var history api.HistoryID
-	flag.TextVar(&history, "history", history, "`ID` that permits the creation of the group in a restored realm")
 	flag.Parse()
-	if err := runInstance(strings.Split(*endpoints, ","), *path, api.Duration(*leaseTimeout), history); err != nil {
+	if err := runInstance(strings.Split(*endpoints, ","), *path, api.Duration(*leaseTimeout)); err != nil {
 		log.Fatal(err)
 	}
 }
 
-func runInstance(endpoints []string, path string, leaseTimeout api.Duration, history api.HistoryID) error {
+func runInstance(endpoints []string, path string, leaseTimeout api.Duration) error {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	store, err := client.New(client.Config{Endpoints: endpoints})
@@ -44,7 +42,7 @@ func runInstance(endpoints []string, path string, leaseTimeout api.Duration, his
 	defer stock.database.Close()
 	options := client.GroupOptions{
 		GroupSettings: api.GroupSettings{StreamPrefix: "site-*/inventory/", Types: []string{"StockChanged"}, LeaseTimeout: leaseTimeout},
-		Wait:          true, LoadTokens: stock.loadTokens, History: history,
+		Wait:          true, LoadTokens: stock.loadTokens,
 	}
 	for {
 		err := followGroup(ctx, store, stock, options)

@@ -17,6 +17,8 @@ const reloadInterval = 2 * time.Second
 // Config names the files that an Authority reads.
 type Config struct {
 	Local transport.Identity
+	// OtherRealm is the second name of a realm with a standby. Its client certificates are valid too, so that they outlast a promotion.
+	OtherRealm string
 	// TLS is nil for plain connections.
 	TLS *TLSFiles
 	// UsersFile is optional, and requires TLS.
@@ -29,11 +31,16 @@ type Config struct {
 // Authority authenticates the connections and requests of one node.
 //
 // A connection or request is checked when it starts, and again whenever a file
-// changes. So revoking a certificate or removing a user also ends its open
+// changes or another node sends further revocations.
+// So revoking a certificate or removing a user also ends its open
 // links and subscriptions.
 type Authority struct {
 	config  Config
 	current atomic.Pointer[snapshot]
+	// updateMutex orders the replacements of current, so that none drops a revocation.
+	updateMutex sync.Mutex
+	fleetRules  FleetRules
+	changed     notify.Broadcaster
 	// sessions is the set of *session that are open.
 	sessions sync.Map
 	// passwordSlots bounds the CPU that wrong passwords can use.
@@ -102,14 +109,23 @@ func (a *Authority) readFileContents() string {
 // Reload reads the files and ends the sessions that they no longer permit.
 // Its error names the invalid files; the others have taken effect.
 func (a *Authority) Reload() error {
+	a.updateMutex.Lock()
+	defer a.updateMutex.Unlock()
 	loaded, err := loadSnapshot(a.config, a.current.Load())
+	a.applySnapshot(loaded)
+	return err
+}
+
+// applySnapshot requires updateMutex.
+func (a *Authority) applySnapshot(loaded *snapshot) {
+	defer a.changed.Broadcast()
+	loaded.fleet = a.fleetRules
 	a.current.Store(loaded)
 	for key := range a.sessions.Range {
 		if open := key.(*session); !open.isValid(loaded) {
 			open.end()
 		}
 	}
-	return err
 }
 
 // trackSession registers a session that was checked against the snapshot checked.

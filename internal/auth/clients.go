@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"crypto/subtle"
@@ -54,7 +55,7 @@ func (a *Authority) Authenticate(ctx context.Context, credentials Credentials) (
 func (a *Authority) selectResolver(ctx context.Context, current *snapshot, credentials Credentials) (principalResolver, error) {
 	request := http.Request{Header: http.Header{"Authorization": {credentials.Authorization}}}
 	if name, password, isBasic := request.BasicAuth(); isBasic {
-		verified := current.users.FindUser(name)
+		verified := current.selectUsers(name).FindUser(name)
 		return func(loaded *snapshot) (*Principal, error) {
 			return loaded.findPrincipal(errWrongPassword, func(user User) bool {
 				return user.Name == name && user.PasswordBcrypt == verified.PasswordBcrypt
@@ -75,25 +76,32 @@ func (a *Authority) selectResolver(ctx context.Context, current *snapshot, crede
 	}
 	return func(loaded *snapshot) (*Principal, error) {
 		certificate := credentials.TLS.PeerCertificates[0]
-		subject, err := loaded.verifyCertificate(certificate)
+		subject, err := loaded.verifyCertificate(credentials.TLS.PeerCertificates)
 		switch {
 		case err != nil:
 			return nil, err
-		case subject.Realm != a.config.Local.Realm:
+		case subject.Realm != a.config.Local.Realm && subject.Realm != a.config.OtherRealm:
 			return nil, fmt.Errorf("the certificate of %q is for realm %q, not %q", subject.Name, subject.Realm, a.config.Local.Realm)
 		case subject.Kind == certs.KindNode:
 			return &Principal{Name: subject.Name, Grants: []Grant{{Role: RoleAdmin}}}, nil
 		}
-		if err := loaded.users.checkIssueTime(subject.Name, certs.ParseIssueTime(certificate)); err != nil {
+		if grants := certs.ParseGrants(certificate); len(grants) > 0 {
+			return newCertificatePrincipal(subject.Name, grants)
+		}
+		// A removal from the realm's own file also counts if the name now belongs to a user of the fleet.
+		if err := cmp.Or(loaded.users.checkCertificate(subject.Name, certificate), loaded.selectUsers(subject.Name).checkCertificate(subject.Name, certificate)); err != nil {
 			return nil, err
 		}
-		notFound := fmt.Errorf("the users file has no user %q", subject.Name)
+		notFound := fmt.Errorf("the users file has no user %q, and headquarters has published none", subject.Name)
 		return loaded.findPrincipal(notFound, func(user User) bool { return user.Name == subject.Name })
 	}, nil
 }
 
+// findPrincipal ignores a user of the fleet whose name is in the realm's own file, so that a name has one owner.
 func (s *snapshot) findPrincipal(notFound error, matches func(User) bool) (*Principal, error) {
-	user := s.users.findMatch(matches)
+	user := cmp.Or(s.users.findMatch(matches), s.fleet.Users.findMatch(func(user User) bool {
+		return matches(user) && s.users.FindUser(user.Name) == nil
+	}))
 	if user == nil {
 		return nil, notFound
 	}

@@ -117,3 +117,13 @@ func PrincipalFrom(ctx context.Context) *Principal {
 	}
 	return &Principal{Name: "anonymous"}
 }
+
+type anonymousKey struct{}
+
+// WithoutCredentials marks the context of a public call whose client has not authenticated, although the node has TLS.
+func WithoutCredentials(ctx context.Context) context.Context {
+	return context.WithValue(ctx, anonymousKey{}, true)
+}
+
+// IsAnonymous reports whether ctx is from WithoutCredentials.
+func IsAnonymous(ctx context.Context) bool { return ctx.Value(anonymousKey{}) != nil }

@@ -1,7 +1,6 @@
 package auth
 
 import (
-	"crypto/x509"
 	"errors"
 	"io/fs"
 	"log/slog"
@@ -14,12 +13,12 @@ import (
 // loadRevocations adds the configured list to those in effect.
 func (s *snapshot) loadRevocations(config Config) error {
 	path := config.TLS.revocationsPath()
-	loaded, err := certs.ReadRevocations(path, s.ca)
+	loaded, err := certs.ReadRevocations(path, s.roots...)
 	if err != nil {
 		return err
 	}
 	if s.revocations == nil {
-		s.revocations = readSavedRevocations(config.SavedRevocations, s.ca)
+		s.revocations = readSavedRevocations(config.SavedRevocations, s.roots)
 	}
 	// An error would keep every node that got the outdated file from restarting.
 	if s.revocations = loaded.Merge(s.revocations); len(s.revocations) > len(loaded) {
@@ -30,8 +29,8 @@ func (s *snapshot) loadRevocations(config Config) error {
 }
 
 // readSavedRevocations returns nil if the file at path is missing, damaged or signed by an earlier CA.
-func readSavedRevocations(path string, ca *x509.Certificate) certs.Revocations {
-	saved, err := certs.ReadRevocations(path, ca)
+func readSavedRevocations(path string, roots certs.Roots) certs.Revocations {
+	saved, err := certs.ReadRevocations(path, roots...)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		slog.Warn("the saved copy of the revocation list is ignored", "error", err)
 	}

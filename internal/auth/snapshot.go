@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -29,15 +30,19 @@ func (f *TLSFiles) revocationsPath() string {
 // snapshot is the content of the files at one time. Only its caches change.
 type snapshot struct {
 	users UsersFile
+	// fleet is set by Authority.applySnapshot.
+	fleet FleetRules
 	// The TLS fields are zero without TLS.
 	keyPair     tls.Certificate
-	ca          *x509.Certificate
-	roots       *x509.CertPool
+	roots       certs.Roots
 	revocations certs.Revocations
 
 	// The caches hold successes only, so the issued credentials bound their size.
-	verifiedCertificates sync.Map // DER string to certs.Subject
+	verifiedCertificates sync.Map // DER string to *verifiedChain
 	verifiedPasswords    sync.Map // user name to the SHA-256 of the password
+	revocationsByRealm   sync.Map // realm to the result of Authority.SelectRevocations
+	revocationDigest     string
+	digestOnce           sync.Once
 }
 
 // loadSnapshot returns a snapshot also with an error. What an invalid file would
@@ -57,23 +62,22 @@ func loadSnapshot(config Config, previous *snapshot) (*snapshot, error) {
 	return loaded, errors.Join(tlsErr, usersErr)
 }
 
-// loadTLSFiles replaces the CA only together with a revocation list and a key pair that it has signed.
+// loadTLSFiles replaces the roots only together with a revocation list and a key pair that they have signed.
 func loadTLSFiles(config Config, previous *snapshot) (*snapshot, error) {
-	ca, err := certs.ReadCertificate(config.TLS.CA)
+	roots, err := certs.ReadRoots(config.TLS.CA)
 	loaded := &snapshot{}
 	if err == nil {
-		loaded, err = loadSignedFiles(config, ca, previous)
+		loaded, err = loadSignedFiles(config, roots, previous)
 	}
-	if err != nil && previous.ca != nil && !previous.ca.Equal(ca) {
-		loaded, _ = loadSignedFiles(config, previous.ca, previous)
+	if err != nil && previous.roots != nil && !previous.roots.Equal(roots) {
+		loaded, _ = loadSignedFiles(config, previous.roots, previous)
 	}
 	return loaded, err
 }
 
-func loadSignedFiles(config Config, ca *x509.Certificate, previous *snapshot) (*snapshot, error) {
-	loaded := &snapshot{ca: ca, roots: x509.NewCertPool(), keyPair: previous.keyPair}
-	loaded.roots.AddCert(ca)
-	if ca.Equal(previous.ca) {
+func loadSignedFiles(config Config, roots certs.Roots, previous *snapshot) (*snapshot, error) {
+	loaded := &snapshot{roots: roots, keyPair: previous.keyPair}
+	if roots.SharesKey(previous.roots) {
 		loaded.revocations = previous.revocations
 	}
 	err := loaded.loadRevocations(config)
@@ -88,7 +92,11 @@ func (s *snapshot) loadKeyPair(config Config) error {
 	if err != nil {
 		return fmt.Errorf("load %s and %s: %w", config.TLS.Certificate, config.TLS.Key, err)
 	}
-	identity, err := s.verifyNode([]*x509.Certificate{keyPair.Leaf})
+	chain, err := x509.ParseCertificates(slices.Concat(keyPair.Certificate...))
+	if err != nil {
+		return fmt.Errorf("%s: %w", config.TLS.Certificate, err)
+	}
+	identity, err := s.verifyNode(chain)
 	if err != nil {
 		return fmt.Errorf("%s: %w", config.TLS.Certificate, err)
 	}
@@ -100,33 +108,57 @@ func (s *snapshot) loadKeyPair(config Config) error {
 	return nil
 }
 
-// verifyCertificate checks the signature, expiry and revocation of certificate.
-func (s *snapshot) verifyCertificate(certificate *x509.Certificate) (certs.Subject, error) {
+// verifyCertificate checks the signatures, expiry and revocation of chain, which must not be empty.
+func (s *snapshot) verifyCertificate(chain []*x509.Certificate) (certs.Subject, error) {
+	verified, err := s.verifyAgainstFiles(chain)
+	if err != nil {
+		return certs.Subject{}, err
+	}
+	// The cache is filled before s.fleet is set, so it must not cover this check.
+	for index, subject := range verified.subjects {
+		if err := s.fleet.checkCertificate(subject, verified.path[index]); err != nil {
+			return certs.Subject{}, err
+		}
+	}
+	return verified.subjects[0], nil
+}
+
+// verifiedChain is the result of certs.Roots.Verify, and the subjects of its certificates below the root.
+type verifiedChain struct {
+	path     []*x509.Certificate
+	subjects []certs.Subject
+}
+
+func (s *snapshot) verifyAgainstFiles(chain []*x509.Certificate) (*verifiedChain, error) {
 	if s.roots == nil {
-		return certs.Subject{}, errors.New("TLS is not configured")
+		return nil, errors.New("TLS is not configured")
 	}
-	if subject, found := s.verifiedCertificates.Load(string(certificate.Raw)); found && time.Now().Before(certificate.NotAfter) {
-		return subject.(certs.Subject), nil
+	// A certificate does not outlast its issuer.
+	if cached, found := s.verifiedCertificates.Load(string(chain[0].Raw)); found && time.Now().Before(chain[0].NotAfter) {
+		return cached.(*verifiedChain), nil
 	}
-	options := x509.VerifyOptions{Roots: s.roots, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
-	if _, err := certificate.Verify(options); err != nil {
-		return certs.Subject{}, err
+	path, err := s.roots.Verify(chain, s.revocations.CheckCertificate)
+	if err != nil {
+		return nil, err
 	}
-	if err := s.revocations.CheckCertificate(certificate); err != nil {
-		return certs.Subject{}, err
+	verified := &verifiedChain{path: path}
+	for index, certificate := range path[:len(path)-1] {
+		// A root that the previous root has signed has no subject.
+		subject, err := certs.ParseSubject(certificate)
+		if err != nil && index == 0 {
+			return nil, err
+		}
+		verified.subjects = append(verified.subjects, subject)
 	}
-	subject, err := certs.ParseSubject(certificate)
-	if err == nil {
-		s.verifiedCertificates.Store(string(certificate.Raw), subject)
-	}
-	return subject, err
+	s.verifiedCertificates.Store(string(chain[0].Raw), verified)
+	return verified, nil
 }
 
 func (s *snapshot) verifyNode(chain []*x509.Certificate) (transport.Identity, error) {
 	if len(chain) == 0 {
 		return transport.Identity{}, errors.New("the other end presented no certificate")
 	}
-	subject, err := s.verifyCertificate(chain[0])
+	subject, err := s.verifyCertificate(chain)
 	if err == nil && subject.Kind != certs.KindNode {
 		err = fmt.Errorf("the certificate of %q is a %s certificate, not a node certificate", subject.Name, subject.Kind)
 	}

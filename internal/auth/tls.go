@@ -38,14 +38,12 @@ func (a *Authority) CertificateExpiry() time.Time {
 }
 
 // NodeSecurity returns mutual TLS for connections between nodes, or nil without TLS.
-func (a *Authority) NodeSecurity() transport.Security {
-	if a.config.TLS == nil {
-		return nil
-	}
-	return nodeSecurity{a}
-}
+func (a *Authority) NodeSecurity() transport.Security { return a.NodeSecurityWith(AnonymousProtocol{}) }
 
-type nodeSecurity struct{ authority *Authority }
+type nodeSecurity struct {
+	authority *Authority
+	anonymous AnonymousProtocol
+}
 
 func (s nodeSecurity) SecureClient(ctx context.Context, socket net.Conn) (net.Conn, transport.Identity, error) {
 	return s.runHandshake(ctx, socket, tls.Client)
@@ -71,9 +69,16 @@ func (s nodeSecurity) runHandshake(
 			identity, err = current.verifyNode(state.PeerCertificates)
 			return err
 		},
+		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			return s.anonymous.selectConfig(current, hello), nil
+		},
 	})
 	if err := conn.HandshakeContext(ctx); err != nil {
 		return nil, transport.Identity{}, err
+	}
+	if conn.ConnectionState().NegotiatedProtocol != "" {
+		s.anonymous.Serve(ctx, conn)
+		return nil, transport.Identity{}, transport.ErrOtherProtocol
 	}
 	chain := conn.ConnectionState().PeerCertificates
 	release := s.authority.trackSession(current, &session{

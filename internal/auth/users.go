@@ -3,11 +3,13 @@ package auth
 import (
 	"crypto/rand"
 	"crypto/sha256"
+	"crypto/x509"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
 	"time"
 
 	"go.yaml.in/yaml/v3"
@@ -112,7 +114,33 @@ func (f *UsersFile) RecordRemoval(name string, removalTime time.Time) {
 	f.RemovalTimes[name] = removalTime.UTC()
 }
 
-// checkIssueTime refuses a certificate for name that may belong to an earlier user of that name.
+// ID tells u from other users that have had its name. It is empty for an entry without AdditionTime.
+// It needs no key of its own, which nodes of format version 2 would refuse, and is only compared for equality.
+func (u *User) ID() string {
+	if u.AdditionTime.IsZero() {
+		return ""
+	}
+	return strconv.FormatInt(u.AdditionTime.UnixNano(), 10)
+}
+
+// checkCertificate refuses a certificate for name that may belong to an earlier user of that name.
+// Without a user ID in the certificate, only its issue time can show that.
+func (f UsersFile) checkCertificate(name string, certificate *x509.Certificate) error {
+	userID, user := certs.ParseUserID(certificate), f.FindUser(name)
+	switch {
+	case userID == "" || user == nil:
+		return f.checkIssueTime(name, certs.ParseIssueTime(certificate))
+	case userID != user.ID():
+		return fmt.Errorf("the certificate belongs to another user with the name %q, whose entry had another value of `added`; "+
+			"`realmlog cert client --users-file FILE` issues a new one", name)
+	}
+	// The entry can be a copy of a removed one.
+	if removalTime := f.RemovalTimes[name]; !user.AdditionTime.After(removalTime) {
+		return f.checkIssueTime(name, certs.ParseIssueTime(certificate))
+	}
+	return nil
+}
+
 func (f UsersFile) checkIssueTime(name string, issueTime time.Time) error {
 	const format = "the certificate was issued before user %q was %s at %s; `realmlog cert client` issues a new one"
 	if removalTime := f.RemovalTimes[name]; !issueTime.After(removalTime) {
@@ -133,9 +161,23 @@ func (f UsersFile) findMatch(matches func(User) bool) *User {
 
 // GenerateToken replaces the user's token and returns it. Only its hash is kept.
 func (u *User) GenerateToken() string {
-	token := "rlt_" + rand.Text()
+	token := GenerateToken()
 	u.TokenSHA256 = hashToken(token)
 	return token
+}
+
+// GenerateToken returns a token with 130 random bits, so that its hash reveals nothing.
+func GenerateToken() string { return "rlt_" + rand.Text() }
+
+var tokenPattern = regexp.MustCompile(`^rlt_[A-Z2-7]{26,128}$`)
+
+// SetToken replaces the user's token with one in the format of GenerateToken. Only its hash is kept.
+func (u *User) SetToken(token string) error {
+	if !tokenPattern.MatchString(token) {
+		return fmt.Errorf("the token must be random and match %s", tokenPattern)
+	}
+	u.TokenSHA256 = hashToken(token)
+	return nil
 }
 
 func hashToken(token string) string {

@@ -10,6 +10,10 @@ import (
 	"time"
 )
 
+// MaxShare is for a node that no commit waits for. A step holds its slot for about three times
+// its CPU time, so a share of 1 leaves cores idle. See journal/stragglers.md.
+const MaxShare = 1.5
+
 const (
 	// costPerByte is the time of TLS, framing and the kernel for a byte that a step has received or will send.
 	costPerByte = 3 * time.Nanosecond
@@ -26,7 +30,7 @@ const (
 // A step needs a slot. There are fewer slots than cores: without an idle core, Go
 // polls the network only every 10 ms. A token bucket of time further limits the steps
 // to a share of the slots. A step is charged for its duration including waits
-// for the disk, and for its bytes on the network. Waiting classes are served by
+// for a core and the disk, and for its bytes on the network. Waiting classes are served by
 // weighted fair queueing, and the steps of one class in order of arrival.
 type Scheduler struct {
 	slotCount int
@@ -46,8 +50,8 @@ type Scheduler struct {
 }
 
 type classQueue struct {
-	// The channel of a waiter is closed when it has a slot.
-	waiters []chan struct{}
+	// The channel of a waiter gets the time at which it has a slot.
+	waiters []chan time.Time
 	// virtualTime grows by the cost of each step divided by the weight of the class.
 	virtualTime, totalCost time.Duration
 }
@@ -61,9 +65,9 @@ func NewScheduler(coreCount int) *Scheduler {
 	return s
 }
 
-// SetShare limits background work to share of the slots, from MinShare to 1.
+// SetShare limits background work to share of the slots, from MinShare to MaxShare.
 func (s *Scheduler) SetShare(share float64) {
-	s.update(func() { s.rate = min(max(share, MinShare), 1) * float64(s.slotCount) })
+	s.update(func() { s.rate = min(max(share, MinShare), MaxShare) * float64(s.slotCount) })
 }
 
 // Rate returns the share times SlotCount.
@@ -73,7 +77,7 @@ func (s *Scheduler) Rate() float64 {
 	return s.rate
 }
 
-// SlotCount returns the most steps that run at once.
+// SlotCount returns the most steps that run at once at a share of 1.
 func (s *Scheduler) SlotCount() int { return s.slotCount }
 
 // ListCosts returns the time that each class has been charged so far.
@@ -90,11 +94,12 @@ func (s *Scheduler) ListCosts() (costs [ClassCount]time.Duration) {
 // milliseconds, and returns the bytes that it has received or leaves to be sent. The caller
 // must hold no lock that live work needs, and step must not call the Scheduler.
 func (s *Scheduler) Run(ctx context.Context, class Class, step func() (networkBytes int, err error)) error {
-	if err := s.acquireSlot(ctx, class); err != nil {
+	start, err := s.acquireSlot(ctx, class)
+	if err != nil {
 		return err
 	}
-	start := time.Now()
-	timeout := time.AfterFunc(stepTimeout, func() { s.releaseSlot(class, stepTimeout, 0) })
+	wakeDelay := time.Since(start)
+	timeout := time.AfterFunc(stepTimeout, func() { s.releaseSlot(class, wakeDelay+stepTimeout, 0) })
 	networkBytes, err := step()
 	if timeout.Stop() {
 		s.releaseSlot(class, time.Since(start), networkBytes)
@@ -110,19 +115,19 @@ func (s *Scheduler) Pace(ctx context.Context, class Class, byteCount int) (err e
 	return err
 }
 
-func (s *Scheduler) acquireSlot(ctx context.Context, class Class) error {
+func (s *Scheduler) acquireSlot(ctx context.Context, class Class) (admittedAt time.Time, _ error) {
 	if err := ctx.Err(); err != nil {
-		return err
+		return admittedAt, err
 	}
-	queue, admitted := &s.queues[class], make(chan struct{})
+	queue, admitted := &s.queues[class], make(chan time.Time, 1)
 	s.update(func() {
 		// An idle class accumulates no credit.
 		queue.virtualTime = max(queue.virtualTime, s.virtualTime)
 		queue.waiters = append(queue.waiters, admitted)
 	})
 	select {
-	case <-admitted:
-		return nil
+	case admittedAt = <-admitted:
+		return admittedAt, nil
 	case <-ctx.Done():
 	}
 	s.update(func() {
@@ -132,7 +137,7 @@ func (s *Scheduler) acquireSlot(ctx context.Context, class Class) error {
 			s.runningCount--
 		}
 	})
-	return ctx.Err()
+	return admittedAt, ctx.Err()
 }
 
 func (s *Scheduler) releaseSlot(class Class, duration time.Duration, networkBytes int) {
@@ -170,7 +175,7 @@ func (s *Scheduler) dispatch() {
 		}
 		s.runningCount++
 		s.virtualTime = queue.virtualTime
-		close(queue.waiters[0])
+		queue.waiters[0] <- s.refilledAt
 		queue.waiters = slices.Delete(queue.waiters, 0, 1)
 	}
 }

@@ -60,9 +60,9 @@ func TestClassesShareTimeByWeightWithoutCreditForIdleness(t *testing.T) {
 		runWorkers(scheduler, sleepForStep, CatchUp)
 		runWorkers(scheduler, sleepForStep, CatchUp, Replay, Upload)
 		costs := scheduler.ListCosts()
-		require.InEpsilon(t, testRunTime*8/13, costs[CatchUp]-testRunTime, 0.02)
-		require.InEpsilon(t, testRunTime*4/13, costs[Replay], 0.02)
-		require.InEpsilon(t, testRunTime*1/13, costs[Upload], 0.02)
+		require.InEpsilon(t, testRunTime*8/25, costs[CatchUp]-testRunTime, 0.02)
+		require.InEpsilon(t, testRunTime*16/25, costs[Replay], 0.02)
+		require.InEpsilon(t, testRunTime*1/25, costs[Upload], 0.02)
 	})
 }
 

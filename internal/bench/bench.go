@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
@@ -40,6 +41,8 @@ type Host struct {
 	NodeCores int `json:"node_cores,omitempty"`
 	// SyncDelay is added to each of their fsyncs.
 	SyncDelay api.Duration `json:"sync_delay,omitempty"`
+	// CommitInterval is their commit_interval.
+	CommitInterval api.Duration `json:"commit_interval,omitempty"`
 	// TLS enables TLS and authentication, with a new certificate authority unless CertificateDirectory is set.
 	TLS bool `json:"tls,omitempty"`
 	// CertificateDirectory is a prepared directory of which every machine of the benchmark has a copy.
@@ -63,6 +66,8 @@ type run struct {
 	ctx         context.Context
 	abort       context.CancelCauseFunc
 	credentials login.Credentials
+	// archiveRequestCount is that of all nodes that the run has started.
+	archiveRequestCount atomic.Int64
 
 	mutex    sync.Mutex
 	cleanups []func()
@@ -145,6 +150,7 @@ func (r *run) startPeriodicTask(interval time.Duration, task func(ctx context.Co
 
 // startFleet starts a fleet that ends with the run.
 func (r *run) startFleet(options fleet.Options) (local *fleet.Fleet, err error) {
+	options.CommitInterval = time.Duration(r.CommitInterval)
 	options.Nodes, options.NodeCores, options.Executable = r.Nodes, r.NodeCores, r.Executable
 	options.CertificateDirectory = r.CertificateDirectory
 	if options.Directory, err = r.createFleetDirectory(); err != nil {

@@ -14,9 +14,12 @@ import (
 
 const (
 	barrierStream       = fleet.HQ + "/bench/catchup"
+	siteConnectedType   = "SiteConnected"
 	siteReadyType       = "SiteReady"
 	siteReplayableType  = "SiteReplayable"
 	siteIndexedType     = "SiteIndexed"
+	siteSteadyType      = "SiteSteady"
+	liveReplayedType    = "LiveReplayed"
 	siteMeasuredType    = "SiteMeasured"
 	siteStreamsReadType = "SiteStreamsRead"
 	roleFailedType      = "RoleFailed"
@@ -81,12 +84,22 @@ func (b *barrier) announceFailure(realmName string, cause error) {
 }
 
 // waitForAllSites returns the commit time of the last site's announcement of eventType.
-func (b *barrier) waitForAllSites(eventType string) (completedAt time.Time, err error) {
+func (b *barrier) waitForAllSites(eventType string) (time.Time, error) {
+	return b.waitForAnnouncements(eventType, b.siteCount)
+}
+
+// waitForHQ waits until the role of headquarters has announced eventType.
+func (b *barrier) waitForHQ(eventType string) error {
+	_, err := b.waitForAnnouncements(eventType, 1)
+	return err
+}
+
+func (b *barrier) waitForAnnouncements(eventType string, count int) (completedAt time.Time, err error) {
 	err = b.changed.WaitUntil(b.hq.ctx, func() bool {
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
-		if times := b.commitTimes[eventType]; len(times) >= b.siteCount {
-			completedAt = times[b.siteCount-1]
+		if times := b.commitTimes[eventType]; len(times) >= count {
+			completedAt = times[count-1]
 		}
 		return !completedAt.IsZero()
 	})

@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
@@ -17,6 +19,8 @@ type ConsumerCatchup struct {
 	// ReplayedSeconds runs from the heal until the consumer had all that headquarters had when the last site became replayable.
 	ReplayedSeconds float64           `json:"replayed_seconds"`
 	Digest          load.MergedDigest `json:"digest"`
+	// OriginSeconds has, by site, the time until the consumer had its backlog. A member of a group has none.
+	OriginSeconds map[string]float64 `json:"origin_seconds,omitempty"`
 }
 
 type catchupConsumer struct {
@@ -24,6 +28,9 @@ type catchupConsumer struct {
 	checker       *load.MergedChecker
 	stopFollowing func()
 	deliveries    []pageDelivery
+	// healAt is nil until that time is known.
+	healAt        *atomic.Pointer[time.Time]
+	originSeconds map[string]float64
 }
 
 type pageDelivery struct {
@@ -41,6 +48,12 @@ func (c *catchup) runConsumers(part *CatchupPart) error {
 	if err != nil {
 		return err
 	}
+	c.healAt.Store(&healAt)
+	defer c.startPeriodicTask(progressInterval, func(context.Context) {
+		if eventCount := c.consumedCount.Load(); eventCount > 0 {
+			c.ReportProgress("the consumers have received %d events, %.0f s after the heal", eventCount, time.Since(healAt).Seconds())
+		}
+	})()
 	if _, err := c.barrier.waitForAllSites(siteReplayableType); err != nil {
 		return err
 	}
@@ -70,6 +83,11 @@ func (c *catchup) startConsumers() (finishConsumers, error) {
 			return nil, err
 		}
 		consumer := &catchupConsumer{store: store, checker: load.NewMergedChecker(c.hq.name, api.ReadEventsRequest{Wait: true, ReuseBuffers: true})}
+		consumer.healAt, consumer.originSeconds = &c.healAt, map[string]float64{}
+		consumer.checker.ObserveEvents = func(events []api.Event) {
+			c.consumedCount.Add(int64(len(events)))
+			consumer.recordBacklogEvents(events)
+		}
 		consumer.stopFollowing = c.startTask(consumer.readPages)
 		consumers = append(consumers, consumer)
 	}
@@ -89,6 +107,21 @@ func (c *catchupConsumer) readPages(ctx context.Context) error {
 	return c.checker.ReadPages(ctx, c.store, func(cursor api.Cursor) { c.deliveries = append(c.deliveries, pageDelivery{cursor, time.Now()}) })
 }
 
+// recordBacklogEvents notes the present time for each origin that has an event from before the heal among events.
+func (c *catchupConsumer) recordBacklogEvents(events []api.Event) {
+	healAt := c.healAt.Load()
+	if healAt == nil {
+		return
+	}
+	seconds, previousRealm := convertToSeconds(time.Since(*healAt)), ""
+	for index := range events {
+		if realm, _ := api.SplitStream(events[index].Stream); realm != previousRealm && events[index].Time.Before(*healAt) {
+			previousRealm = realm
+			c.originSeconds[strings.Clone(realm)] = seconds
+		}
+	}
+}
+
 func (c *catchupConsumer) finishReplay(ctx context.Context, healAt time.Time, backlogEnd api.Cursor) (ConsumerCatchup, error) {
 	c.stopFollowing()
 	c.checker.Request.Wait = false
@@ -99,5 +132,5 @@ func (c *catchupConsumer) finishReplay(ctx context.Context, healAt time.Time, ba
 	if index < 0 {
 		return ConsumerCatchup{}, fmt.Errorf("%w: the merged order ends at cursor %d, before cursor %d", load.ErrWrongAnswer, c.checker.Request.After, backlogEnd)
 	}
-	return ConsumerCatchup{ReplayedSeconds: convertToSeconds(c.deliveries[index].at.Sub(healAt)), Digest: c.checker.Digest()}, nil
+	return ConsumerCatchup{ReplayedSeconds: convertToSeconds(c.deliveries[index].at.Sub(healAt)), Digest: c.checker.Digest(), OriginSeconds: c.originSeconds}, nil
 }

@@ -20,6 +20,8 @@ const (
 	FaultHQFollower = "hq-follower"
 	// FaultHQSlow lets the last member other than the leader run for only a quarter of the time.
 	FaultHQSlow = "hq-slow"
+	// FaultHQSlowDisk adds slowDiskDelay to each fsync of that member.
+	FaultHQSlowDisk = "hq-slow-disk"
 	// FaultFlap repeatedly cuts the uplink of every third site.
 	FaultFlap = "flap"
 	// FaultSiteLeaders kills the leader of every fourth site.
@@ -31,6 +33,7 @@ const (
 	flapUpTime    = 10 * time.Second
 	slowRunTime   = 5 * time.Millisecond
 	slowPauseTime = 3 * slowRunTime
+	slowDiskDelay = 200 * time.Millisecond
 )
 
 // faultInjector injects faults until ctx ends and describes each to recordFault.
@@ -51,7 +54,7 @@ func selectHQFault(faults []string, nodeIndex, leaderIndex, nodeCount int) strin
 	if slowIndex == leaderIndex {
 		slowIndex--
 	}
-	targets := map[string]int{FaultHQLeader: leaderIndex, FaultHQFollower: (leaderIndex + 1) % nodeCount, FaultHQSlow: slowIndex}
+	targets := map[string]int{FaultHQLeader: leaderIndex, FaultHQFollower: (leaderIndex + 1) % nodeCount, FaultHQSlow: slowIndex, FaultHQSlowDisk: slowIndex}
 	for _, fault := range faults {
 		if targetIndex, found := targets[fault]; found && targetIndex == nodeIndex {
 			return fault
@@ -60,12 +63,24 @@ func selectHQFault(faults []string, nodeIndex, leaderIndex, nodeCount int) strin
 	return ""
 }
 
-// injectNodeFault injects a result of selectHQFault. FaultHQSlow lasts until ctx ends.
+// injectNodeFault injects a result of selectHQFault. A slow node recovers when ctx ends.
 func injectNodeFault(ctx context.Context, node *fleet.Node, fault string) error {
-	if fault != FaultHQSlow {
-		node.Kill()
-		return nil
+	switch fault {
+	case FaultHQSlow:
+		return throttleNode(ctx, node)
+	case FaultHQSlowDisk:
+		err := node.SetDisk(context.WithoutCancel(ctx), fleet.DiskSettings{SyncDelayMilliseconds: divide(slowDiskDelay, time.Millisecond)})
+		if err != nil {
+			return err
+		}
+		<-ctx.Done()
+		return node.SetDisk(context.WithoutCancel(ctx), fleet.DiskSettings{})
 	}
+	node.Kill()
+	return nil
+}
+
+func throttleNode(ctx context.Context, node *fleet.Node) error {
 	for ctx.Err() == nil {
 		pauseError := node.Pause()
 		time.Sleep(slowPauseTime)

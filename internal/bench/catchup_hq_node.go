@@ -73,7 +73,8 @@ func (o HQNodeOptions) validate() error {
 
 func (o HQNodeOptions) buildConfig() node.Config {
 	config := node.Config{Realm: fleet.HQ, Relays: fleet.NewOpenRelays()}
-	config.RemoteAppends, config.Exports = api.NewOpenRules(fleet.HQ), api.NewOpenRules(fleet.HQ)
+	config.RemoteAppends, config.Exports = api.NewOpenRules(fleet.HQ), new(o.Scenario.newFleetOptions(0)).ListExports(fleet.HQ)
+	o.Scenario.configureHQ(&config)
 	for index, host := range o.Layout.Hosts {
 		member := fleet.NewMember(fleet.HQ, index, len(o.Layout.Hosts)-o.Scenario.HQStorageNodes, o.Scenario.HQStorageNodes)
 		member.GRPCAddress = o.Layout.formatAddress(host, index, grpcPortOffset)
@@ -105,6 +106,8 @@ type HQNodeResult struct {
 	// WasKilled is true if a fault has killed the node.
 	WasKilled bool           `json:"killed"`
 	Machine   MachineCatchup `json:"machine"`
+	// HQNodes has the one history of this node, under the name that it has in a CatchupPart.
+	HQNodes []NodeHistory `json:"hq_nodes"`
 }
 
 // recordUsage changes nothing once served has exited.
@@ -122,8 +125,10 @@ func ServeHQNode(ctx context.Context, options HQNodeOptions) (HQNodeResult, erro
 		if err != nil {
 			return result, err
 		}
-		result = HQNodeResult{Benchmark: "catchup-hq-node", Node: served.Name}
+		result = HQNodeResult{Benchmark: hqNodeResultName, Node: served.Name, HQNodes: make([]NodeHistory, 1)}
+		stopObserving := r.observeHQNode(served, options.ProfileDirectory, &result.HQNodes[0])
 		err = followCatchup(r, options, served, &result)
+		stopObserving()
 		if err == nil && !result.WasKilled {
 			<-r.ctx.Done()
 		}
@@ -144,7 +149,12 @@ func startHQNode(r *run, options HQNodeOptions) (*fleet.Node, error) {
 		return nil, err
 	}
 	fleetOptions := fleet.Options{Executable: r.Executable, Directory: directory, HQNodeCores: options.HQNodeCores, CertificateDirectory: r.CertificateDirectory}
-	served, err := fleet.NewStandaloneNode(fleetOptions, options.buildConfig(), fmt.Sprintf("--insecure=%t", options.Insecure))
+	if fleetOptions.Environment, err = r.startArchiveMeter(options.Scenario.ArchiveURL); err != nil {
+		return nil, err
+	}
+	needsDebugRoutes := options.ProfileDirectory != "" || slices.Contains(options.Scenario.Faults, FaultHQSlowDisk)
+	served, err := fleet.NewStandaloneNode(fleetOptions, options.buildConfig(),
+		fmt.Sprintf("--insecure=%t", options.Insecure), fmt.Sprintf("--fault-injection=%t", needsDebugRoutes))
 	if err != nil {
 		return nil, err
 	}
@@ -173,7 +183,7 @@ func followCatchup(r *run, options HQNodeOptions, served *fleet.Node, result *HQ
 			return err
 		}
 		result.recordUsage(served)
-		result.WasKilled = fault != FaultHQSlow
+		result.WasKilled = fault != FaultHQSlow && fault != FaultHQSlowDisk
 		return injectNodeFault(ctx, served, fault)
 	})
 	defer stopFault()

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/kolvana/realmlog/client"
 	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/bench/load"
 )
@@ -38,7 +37,11 @@ func (c *catchup) runUntilHeal(target *realm, writer *load.Writer, rate float64,
 	live.before = live.traffic.StartPhase()
 	live.stopSeries = c.startTask(func(ctx context.Context) error { return live.recordSeries(ctx, fetchBacklog) })
 	c.sleepUntil(healAt.Add(-healPreparationTime))
-	live.termAtHeal, live.stopMeter = target.fetchTerm(), target.startUsageMeter()
+	live.termAtHeal, live.stopMeter = target.fetchTerm(), func() *Usage { return nil }
+	// The metrics of a node on another machine grow with the sites, and reading them each second would disturb it.
+	if target.local != nil || c.scenario.EmulatedSiteCount == 0 {
+		live.stopMeter = target.startUsageMeter()
+	}
 	c.sleepUntil(healAt)
 	live.during = live.traffic.StartPhase()
 	return live, c.ctx.Err()
@@ -77,38 +80,4 @@ func (l *liveLoad) stop() {
 	l.traffic.Stop()
 	l.result.LiveBefore, l.result.LiveDuring, l.result.LiveAfter = l.before.Summarize(), l.during.Summarize(), l.after.Summarize()
 	l.result.LiveUntilIndexed = load.SummarizeTogether(l.during, l.indexing)
-}
-
-// runHQ is the role of the live load at headquarters.
-func (c *catchup) runHQ(result *RealmCatchup) error {
-	// The load has its own connection, so that it does not queue behind the sites' reads.
-	loadClient, err := c.openClient(client.Config{Endpoints: c.hq.endpoints})
-	if err != nil {
-		return err
-	}
-	driver := load.NewStoreDriver(loadClient)
-	writer := load.NewWriter(c.hq.name, c.hq.scope, c.scenario.Workload, driver)
-	live, err := c.runUntilHeal(c.hq, writer, c.scenario.HQRate, result, func(context.Context) (uint64, error) { return 0, nil })
-	if err != nil {
-		return err
-	}
-	c.ReportProgress("healing %d uplinks", c.scenario.SiteCount)
-	stopFaults := c.startFaults(live, c.injectHQFaults)
-	if _, err := c.barrier.waitForAllSites(siteReplayableType); err != nil {
-		return err
-	}
-	stopFaults()
-	c.ReportProgress("all sites are replayable after %.1f s", time.Since(live.healAt).Seconds())
-	live.startIndexingPhase()
-	if _, err := c.barrier.waitForAllSites(siteIndexedType); err != nil {
-		return err
-	}
-	live.startSteadyState()
-	if _, err := c.barrier.waitForAllSites(siteMeasuredType); err != nil {
-		return err
-	}
-	live.stop()
-	c.ReportProgress("verifying at headquarters")
-	result.VerifiedEvents, err = writer.Ledger.VerifyReplay(c.ctx, driver, c.hq.newReplayRequest())
-	return err
 }

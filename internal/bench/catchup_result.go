@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	catchupPartName = "catchup-part"
+	catchupPartName  = "catchup-part"
+	hqNodeResultName = "catchup-hq-node"
 	// Limits of the live p99 during a catch-up: absolute, and relative to the baseline.
 	gateMaxP99Milliseconds = 50
 	gateMaxP99Ratio        = 2
@@ -51,7 +52,11 @@ type RealmCatchup struct {
 // SiteCatchup has the measurements of one site.
 type SiteCatchup struct {
 	RealmCatchup
+	PriorityCatchup
+	Rate                   float64 `json:"rate"`
 	HistoryEventsPerSecond float64 `json:"history_events_per_second"`
+	// Primary is as in SiteTimeline.
+	Primary string `json:"primary,omitempty"`
 	// BacklogEvents is what headquarters lacked at the heal.
 	BacklogEvents uint64 `json:"backlog_events"`
 	// ResumeSeconds and CatchupSeconds run from the heal until headquarters serves the first and the last of them.
@@ -83,6 +88,10 @@ type CatchupPart struct {
 	Sites     []SiteCatchup     `json:"sites"`
 	HQ        *RealmCatchup     `json:"hq"`
 	Consumers []ConsumerCatchup `json:"consumers,omitempty"`
+	Emulators []EmulatorCatchup `json:"emulators,omitempty"`
+	// Observations is set with HQ.
+	Observations HQObservations `json:"observations,omitzero"`
+	HQNodes      []NodeHistory  `json:"hq_nodes,omitempty"`
 }
 
 func (p CatchupPart) listRealms() (realms []RealmCatchup) {
@@ -99,21 +108,36 @@ func (p CatchupPart) countVerifiedEvents() (eventCount uint64) {
 	for _, realm := range p.listRealms() {
 		eventCount += realm.VerifiedEvents
 	}
+	for _, emulator := range p.Emulators {
+		eventCount += emulator.VerifiedEvents
+	}
 	return eventCount
 }
 
 // MergeCatchupParts joins the parts of one measurement. It fails unless they have the same options and cover each role once.
+// The results of the nodes of headquarters are optional.
 func MergeCatchupParts(parts []CatchupPart) (merged CatchupPart, err error) {
 	var names []string
 	for index, part := range parts {
+		if part.Benchmark == hqNodeResultName {
+			merged.HQNodes = append(merged.HQNodes, part.HQNodes...)
+			continue
+		}
 		if part.Benchmark != catchupPartName {
 			return merged, fmt.Errorf("result %d is of benchmark %q, expected %q", index+1, part.Benchmark, catchupPartName)
 		}
-		if !reflect.DeepEqual(part.Scenario, parts[0].Scenario) {
-			return merged, fmt.Errorf("result %d has options %+v, but result 1 has %+v", index+1, part.Scenario, parts[0].Scenario)
+		if merged.Benchmark != "" && !reflect.DeepEqual(part.Scenario, merged.Scenario) {
+			return merged, fmt.Errorf("result %d has options %+v, but an earlier one has %+v", index+1, part.Scenario, merged.Scenario)
 		}
 		merged.Benchmark, merged.Scenario, merged.HQ = part.Benchmark, part.Scenario, cmp.Or(merged.HQ, part.HQ)
 		merged.Sites, merged.Consumers = append(merged.Sites, part.Sites...), append(merged.Consumers, part.Consumers...)
+		merged.Emulators = append(merged.Emulators, part.Emulators...)
+		if part.HQ != nil {
+			merged.Observations = part.Observations
+		}
+		for _, emulator := range part.Emulators {
+			names = append(names, formatEmulatorName(emulator.Number))
+		}
 		for _, realm := range part.listRealms() {
 			names = append(names, realm.Realm)
 		}
@@ -125,9 +149,12 @@ func MergeCatchupParts(parts []CatchupPart) (merged CatchupPart, err error) {
 	for index := range merged.Scenario.SiteCount {
 		expected = append(expected, fleet.FormatSiteName(index+1))
 	}
+	for index := range merged.Scenario.countEmulators() {
+		expected = append(expected, formatEmulatorName(index+1))
+	}
 	missing := slices.DeleteFunc(slices.Clone(expected), func(name string) bool { return slices.Contains(names, name) })
 	if len(missing) > 0 || len(names) != len(expected) {
-		return merged, fmt.Errorf("expected one result for each of %d realms, but got %d; missing: %v", len(expected), len(names), missing)
+		return merged, fmt.Errorf("expected one result for each of %d roles, but got %d; missing: %v", len(expected), len(names), missing)
 	}
 	if len(merged.Consumers) != merged.Scenario.ConsumerCount {
 		return merged, fmt.Errorf("expected results of %d consumers, but got %d; add the output of `bench catchup consumers`", merged.Scenario.ConsumerCount, len(merged.Consumers))
@@ -178,36 +205,55 @@ func (p CatchupPart) listSlowRealms() (slowRealms []SlowRealm) {
 // CatchupResult summarizes a measurement. A figure per site is that of the worst site.
 type CatchupResult struct {
 	Summary
-	Options              CatchupScenario `json:"options"`
-	SiteServers          Usage           `json:"site_servers"`
-	HQServers            *Usage          `json:"hq_servers"`
-	HQDisk               *DiskUsage      `json:"hq_disk"`
-	WorstSite            LiveSummary     `json:"worst_site"`
-	HQ                   LiveSummary     `json:"hq"`
-	ResumeSeconds        float64         `json:"resume_seconds"`
-	LinkUtilization      float64         `json:"link_utilization,omitempty"`
-	ForwardedP99         float64         `json:"forwarded_p99_ms"`
-	ForwardedFailedCount int64           `json:"forwarded_failed_count"`
-	FreshnessP99         float64         `json:"freshness_p99_ms"`
-	StreamReadP50        float64         `json:"stream_read_p50_ms"`
-	LiveBytesPerEvent    float64         `json:"live_bytes_per_event"`
-	InjectedFaults       int             `json:"injected_faults"`
-	Elections            uint64          `json:"elections"`
-	LiveRuns             int             `json:"live_runs"`
-	LostLeases           int             `json:"lost_leases"`
-	GateViolations       []string        `json:"gate_violations"`
-	SlowRealms           []SlowRealm     `json:"slow_realms,omitempty"`
-	GateHolds            bool            `json:"gate_holds"`
-	BacklogEvents        uint64          `json:"backlog_events"`
-	FastestSiteSeconds   float64         `json:"fastest_site_seconds"`
-	IndexedSeconds       float64         `json:"indexed_seconds"`
-	UplinkBytesPerEvent  float64         `json:"uplink_bytes_per_event"`
-	EventsPerSecond      float64         `json:"events_per_second"`
+	Options CatchupScenario `json:"options"`
+	HQLoad  HQLoad          `json:"hq_load"`
+	// HQNodeBytes has the size of the files of each node of headquarters at the end.
+	HQNodeBytes map[string]int64 `json:"hq_node_bytes,omitempty"`
+	Tail        CatchupTail      `json:"tail"`
+	Phases      CatchupPhases    `json:"phases"`
+	// EmulatorLoad is the highest share of its cores that an emulator used during the catch-up.
+	EmulatorLoad float64 `json:"emulator_load,omitempty"`
+	// The lag, the replays and the wants are as in HQObservations.
+	Lag                          load.Latency `json:"lag,omitzero"`
+	MergedReplayEventsPerSecond  float64      `json:"merged_replay_events_per_second,omitempty"`
+	CompactReplayEventsPerSecond float64      `json:"compact_replay_events_per_second,omitempty"`
+	WantsBefore                  load.Latency `json:"wants_before,omitzero"`
+	WantsDuring                  load.Latency `json:"wants_during,omitzero"`
+	SiteServers                  Usage        `json:"site_servers"`
+	HQServers                    *Usage       `json:"hq_servers"`
+	HQDisk                       *DiskUsage   `json:"hq_disk"`
+	WorstSite                    LiveSummary  `json:"worst_site"`
+	HQ                           LiveSummary  `json:"hq"`
+	ResumeSeconds                float64      `json:"resume_seconds"`
+	LinkUtilization              float64      `json:"link_utilization,omitempty"`
+	ForwardedP99                 float64      `json:"forwarded_p99_ms"`
+	ForwardedFailedCount         int64        `json:"forwarded_failed_count"`
+	FreshnessP99                 float64      `json:"freshness_p99_ms"`
+	StreamReadP50                float64      `json:"stream_read_p50_ms"`
+	LiveBytesPerEvent            float64      `json:"live_bytes_per_event"`
+	InjectedFaults               int          `json:"injected_faults"`
+	Elections                    uint64       `json:"elections"`
+	LiveRuns                     int          `json:"live_runs"`
+	LostLeases                   int          `json:"lost_leases"`
+	GateViolations               []string     `json:"gate_violations"`
+	SlowRealms                   []SlowRealm  `json:"slow_realms,omitempty"`
+	GateHolds                    bool         `json:"gate_holds"`
+	BacklogEvents                uint64       `json:"backlog_events"`
+	FastestSiteSeconds           float64      `json:"fastest_site_seconds"`
+	IndexedSeconds               float64      `json:"indexed_seconds"`
+	UplinkBytesPerEvent          float64      `json:"uplink_bytes_per_event"`
+	EventsPerSecond              float64      `json:"events_per_second"`
 	// Digests identifies the acknowledged events of all sites, for MeasureReplay.
 	Digests load.MergedDigests `json:"digests"`
+	PriorityCatchup
 	// ReplayedSeconds is that of the slowest consumer.
 	ReplayedSeconds float64 `json:"replayed_seconds,omitempty"`
-	CatchupSeconds  float64 `json:"catchup_seconds"`
+	// LinkSeconds is the longest link time of a site, at PackedBytesPerEvent. DeadlineRatio is the
+	// highest quotient of a site's catch-up time and its deadline. Both are 0 for uncapped links.
+	PackedBytesPerEvent float64 `json:"packed_bytes_per_event"`
+	LinkSeconds         float64 `json:"link_seconds,omitempty"`
+	DeadlineRatio       float64 `json:"deadline_ratio,omitempty"`
+	CatchupSeconds      float64 `json:"catchup_seconds"`
 }
 
 // Summarize returns the result of a part that covers all roles.
@@ -216,18 +262,32 @@ func (p CatchupPart) Summarize() CatchupResult {
 		Summary: Summary{Benchmark: "catchup", VerifiedEvents: p.countVerifiedEvents()},
 		Options: p.Scenario, Digests: load.MergedDigests{},
 		HQServers: p.HQ.Server, HQDisk: p.HQ.Disk, Elections: p.HQ.Elections, InjectedFaults: p.HQ.InjectedFaults,
-		FastestSiteSeconds: p.Sites[0].CatchupSeconds, LinkUtilization: p.Sites[0].LinkUtilization,
+		Lag: p.Observations.Lag, MergedReplayEventsPerSecond: p.Observations.ReplayEventsPerSecond,
+		CompactReplayEventsPerSecond: p.Observations.CompactReplayEventsPerSecond,
+		WantsBefore:                  p.Observations.WantsBefore, WantsDuring: p.Observations.WantsDuring, PackedBytesPerEvent: divide(p.Observations.PackedBytesPerEvent, 1),
 	}
 	result.HQ.add(*p.HQ)
-	var uploadBytes, shippedEvents uint64
-	for _, site := range p.Sites {
+	for index, site := range p.Sites {
+		if index == 0 || site.LinkUtilization < result.LinkUtilization {
+			result.LinkUtilization = site.LinkUtilization
+		}
 		result.addSite(site)
-		uploadBytes += site.UploadBytes
-		shippedEvents += site.ShippedEvents
+		result.addDelays(site.PriorityCatchup)
 	}
-	result.UplinkBytesPerEvent = divide(uploadBytes, shippedEvents)
-	result.EventsPerSecond = divide(result.BacklogEvents, result.CatchupSeconds)
-	result.GateViolations = result.listGateViolations()
+	for _, emulator := range p.Emulators {
+		result.Digests.Add(emulator.Digests)
+		result.InjectedFaults += emulator.InjectedFaults
+		result.EmulatorLoad = max(result.EmulatorLoad, divide(emulator.BusyCores, emulator.Cores))
+	}
+	timelines := p.listTimelines()
+	result.addTimelines(timelines, p.Observations.PackedBytesPerEvent)
+	result.Phases = p.summarizePhases(timelines)
+	result.HQLoad = p.summarizeHQLoad(result.Phases.Committed)
+	result.HQNodeBytes = map[string]int64{}
+	for _, node := range p.HQNodes {
+		result.HQNodeBytes[node.Node] = node.DiskBytes
+	}
+	result.GateViolations = result.listGateViolations(len(p.Sites) > 0)
 	result.SlowRealms = p.listSlowRealms()
 	result.GateHolds = len(result.GateViolations) == 0
 	for _, consumer := range p.Consumers {
@@ -258,23 +318,19 @@ func (r *CatchupResult) addSite(site SiteCatchup) {
 	r.Digests.Add(site.Digests)
 	r.WorstSite.add(site.RealmCatchup)
 	r.ResumeSeconds = max(r.ResumeSeconds, site.ResumeSeconds)
-	r.CatchupSeconds = max(r.CatchupSeconds, site.CatchupSeconds)
-	r.IndexedSeconds = max(r.IndexedSeconds, site.IndexedSeconds)
-	r.FastestSiteSeconds = min(r.FastestSiteSeconds, site.CatchupSeconds)
-	r.LinkUtilization = min(r.LinkUtilization, site.LinkUtilization)
 	r.ForwardedP99 = max(r.ForwardedP99, site.Forwarded.P99)
 	r.FreshnessP99 = max(r.FreshnessP99, site.Freshness.P99)
 	r.StreamReadP50 = max(r.StreamReadP50, site.StreamReads.P50)
 	r.LiveBytesPerEvent = max(r.LiveBytesPerEvent, site.LiveBytesPerEvent)
 	r.ForwardedFailedCount += site.Forwarded.FailedCount
-	r.BacklogEvents += site.BacklogEvents
 	r.InjectedFaults += site.InjectedFaults
 	r.Elections += site.Elections
 	r.LiveRuns += site.LiveRuns
 	r.LostLeases += site.LostLeases
 }
 
-func (r *CatchupResult) listGateViolations() []string {
+// listGateViolations says nothing about emulated sites, which have no appends to delay.
+func (r *CatchupResult) listGateViolations(hasRealSites bool) []string {
 	violations := []string{}
 	check := func(holds bool, format string, arguments ...any) {
 		if !holds {
@@ -286,7 +342,9 @@ func (r *CatchupResult) listGateViolations() []string {
 		check(live.P99During <= gateMaxP99Milliseconds, "%s: p99 above %d ms", subject, gateMaxP99Milliseconds)
 		check(live.P99Ratio <= gateMaxP99Ratio, "%s: p99 ratio above %d", subject, gateMaxP99Ratio)
 	}
-	checkLatency("worst_site", r.WorstSite)
+	if hasRealSites {
+		checkLatency("worst_site", r.WorstSite)
+	}
 	checkLatency("hq", r.HQ)
 	check(r.Elections == 0, "%d elections", r.Elections)
 	check(r.LostLeases == 0, "%d lost leases", r.LostLeases)

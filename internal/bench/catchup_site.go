@@ -27,6 +27,7 @@ type catchupSite struct {
 	uplink *linkproxy.Link
 	// writer appends to the site's streams, and forwarder through the site to streams of headquarters.
 	writer, forwarder *load.Writer
+	alarms            *alarmStream
 	result            *SiteCatchup
 }
 
@@ -47,16 +48,20 @@ func (c *catchup) runSite(local *fleet.Realm, siteNumber int, result *SiteCatchu
 		return err
 	}
 	s := &catchupSite{catchup: c, site: site, number: siteNumber, uplink: local.Uplink(), result: result}
-	weight, driver := c.scenario.computeSiteWeight(siteNumber, c.scenario.SiteSkew), load.NewStoreDriver(site.client)
+	weight, driver := computeSiteWeight(siteNumber, c.scenario.SiteCount, c.scenario.SiteSkew), load.NewStoreDriver(site.client)
 	workload := c.scenario.Workload
 	workload.StreamCount = max(int(weight*float64(workload.StreamCount)), 1)
 	s.writer = load.NewWriter(site.name, site.scope, workload, driver)
 	s.forwarder = load.NewWriter(c.hq.name, c.hq.scope+site.name+"/", load.Workload{Seed: workload.Seed, StreamCount: forwardedStreamCount}, driver)
 
+	if err := c.waitWhileIdle(site.name); err != nil {
+		return err
+	}
 	if err := s.prepareBacklog(); err != nil {
 		return err
 	}
-	if err := s.measure(weight * c.scenario.Rate); err != nil {
+	result.Rate = weight * c.scenario.Rate
+	if err := s.measure(result.Rate); err != nil {
 		return err
 	}
 	if _, err := s.waitForCurrentEnd(); err != nil {
@@ -68,6 +73,9 @@ func (c *catchup) runSite(local *fleet.Realm, siteNumber int, result *SiteCatchu
 	result.Digests = s.writer.Ledger.ListMergedDigests()
 	// Verification starts only when it can no longer disturb another site's measurement.
 	if err := c.barrier.announceAndWait(siteMeasuredType, site.name); err != nil {
+		return err
+	}
+	if err := c.barrier.waitForHQ(liveReplayedType); err != nil {
 		return err
 	}
 	hqDriver, err := s.openHQNodeDriver()
@@ -97,11 +105,14 @@ func (s *catchupSite) prepareBacklog() (err error) {
 	s.fillSlots <- struct{}{}
 	defer func() { <-s.fillSlots }()
 	history := s.scenario.History
-	history.EventCount = max(int64(s.scenario.computeSiteWeight(s.number, s.scenario.BacklogSkew)*float64(history.EventCount)), 1)
+	history.EventCount = max(int64(computeSiteWeight(s.number, s.scenario.SiteCount, s.scenario.BacklogSkew)*float64(history.EventCount)), 1)
 	if s.result.HistoryEventsPerSecond, err = s.site.fillHistory(s.writer, history); err != nil {
 		return err
 	}
 	if err := errors.Join(s.checkCorpusLength(), s.site.startRuns(s.scenario.RunCount), s.site.applySyncDelay()); err != nil {
+		return err
+	}
+	if s.alarms, err = s.appendAlarms(); err != nil {
 		return err
 	}
 	return s.barrier.announce(s.ctx, siteReadyType, s.site.name, "")
@@ -121,14 +132,20 @@ func (s *catchupSite) measure(liveRate float64) error {
 	}
 	atCut.at = live.healAt
 	stopFaults := s.startFaults(live, s.injectSiteFaults)
+	isDrained, alarmErrors := make(chan struct{}), make(chan error, 1)
+	go func() { alarmErrors <- s.alarms.measureDelays(s.ctx, live.healAt, isDrained) }()
 	if err := s.measureDrain(live, atCut); err != nil {
 		return err
 	}
+	close(isDrained)
 	if _, err := s.barrier.waitForAllSites(siteReplayableType); err != nil {
 		return err
 	}
 	stopFaults()
 	if err := s.measureIndexing(live.healAt, atCut.position+api.Position(s.result.BacklogEvents)); err != nil {
+		return err
+	}
+	if err := <-alarmErrors; err != nil {
 		return err
 	}
 	live.startSteadyState()
@@ -147,6 +164,9 @@ func (s *catchupSite) fetchProgress() (progress shippingProgress, err error) {
 }
 
 func (s *catchupSite) fetchBacklog(ctx context.Context) (uint64, error) {
+	if s.scenario.OmitsSiteReads {
+		return 0, nil
+	}
 	mirrored, mirrorError := s.hq.fetchEnd(ctx, s.site.name)
 	end, err := s.site.fetchEnd(ctx, s.site.name)
 	return uint64(end - mirrored), errors.Join(mirrorError, err)
@@ -154,9 +174,11 @@ func (s *catchupSite) fetchBacklog(ctx context.Context) (uint64, error) {
 
 // waitForProgress returns the progress at the time when headquarters serves the event at position.
 func (s *catchupSite) waitForProgress(position api.Position) (shippingProgress, error) {
-	if err := s.hq.waitForEvent(s.site.name, position); err != nil {
+	primary, err := s.hq.waitForEventAndPrimary(s.site.name, position)
+	if err != nil {
 		return shippingProgress{}, fmt.Errorf("wait for position %d at headquarters: %w", position, err)
 	}
+	s.result.Primary = primary
 	return s.fetchProgress()
 }
 
@@ -193,17 +215,8 @@ func (s *catchupSite) measureDrain(live *liveLoad, atHeal shippingProgress) erro
 // measureIndexing records when every running node of headquarters has indexed the
 // site's events up to position end, and returns once that holds for all sites.
 func (s *catchupSite) measureIndexing(healAt time.Time, end api.Position) error {
-	for _, nodeClient := range s.listRunningHQNodes() {
-		for {
-			page, err := nodeClient.ReadEvents(s.ctx, api.ReadEventsRequest{Realm: s.site.name, Backward: true, Limit: 1, Stale: true})
-			if err != nil {
-				return fmt.Errorf("wait for the index of position %d at headquarters: %w", end, err)
-			}
-			if page.Mirror != nil && page.Mirror.Position >= end+api.Position(page.Mirror.UnindexedEvents) {
-				break
-			}
-			s.sleep(api.Duration(indexPollInterval))
-		}
+	if err := s.waitForIndexes(s.site.name, end, indexPollInterval); err != nil {
+		return err
 	}
 	s.result.IndexedSeconds = convertToSeconds(time.Since(healAt))
 	return s.barrier.announceAndWait(siteIndexedType, s.site.name)
@@ -215,12 +228,25 @@ func (s *catchupSite) measureLiveShipping() error {
 	if s.scenario.SteadyState == 0 {
 		return nil
 	}
-	first, err := s.waitForSteadyLag()
+	err := repeatWhileShorter(func() error {
+		_, err := s.waitForCurrentEnd()
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if err := s.barrier.announceAndWait(siteSteadyType, s.site.name); err != nil {
+		return err
+	}
+	first, err := s.waitForCurrentEnd()
 	if err != nil {
 		return err
 	}
 	var freshness load.Recorder
 	stopFollowing := s.startTask(func(ctx context.Context) error {
+		if s.scenario.OmitsSiteReads {
+			return nil
+		}
 		for event, err := range api.SubscribeEvents(ctx, s.hq.client, api.ReadEventsRequest{Realm: s.site.name, After: api.Cursor(first.position)}) {
 			if err != nil {
 				return err
@@ -236,20 +262,6 @@ func (s *catchupSite) measureLiveShipping() error {
 	stopFollowing()
 	s.result.Freshness, s.result.LiveBytesPerEvent = freshness.Summarize(), last.computeBytesPerEventSince(first)
 	return err
-}
-
-// waitForSteadyLag returns once the live events that queued behind the backlog
-// have arrived too: each wait for the current end is shorter than the last until then.
-func (s *catchupSite) waitForSteadyLag() (shippingProgress, error) {
-	for previousLag := time.Duration(maxDuration); ; {
-		start := time.Now()
-		progress, err := s.waitForCurrentEnd()
-		lag := time.Since(start)
-		if err != nil || lag >= previousLag {
-			return progress, err
-		}
-		previousLag = lag
-	}
 }
 
 // waitForCurrentEnd is waitForProgress for the last event that the site has now.

@@ -31,7 +31,8 @@ func (r *realm) joinGroup(name string, memberCount int, options client.GroupOpti
 			return nil, err
 		}
 		member := &groupMember{checker: newChecker()}
-		options.StreamPrefix, options.History = member.checker.Request.Filter.StreamPrefix, api.CurrentHistory
+		options.StreamPrefix = member.checker.Request.Filter.StreamPrefix
+		options.HasNoResults = true
 		if member.GroupMember, err = client.JoinGroup(r.ctx, store, name, options); err != nil {
 			return nil, err
 		}

@@ -152,10 +152,22 @@ func (r *realm) fetchEnd(ctx context.Context, origin string) (api.Position, erro
 
 // waitForEvent blocks until the realm has served the event of origin at position.
 func (r *realm) waitForEvent(origin string, position api.Position) error {
-	for _, err := range api.SubscribeEvents(r.ctx, r.client, api.ReadEventsRequest{Realm: origin, After: api.Cursor(position - 1), Limit: 1, History: api.CurrentHistory}) {
-		return err
+	_, err := r.waitForEventAndPrimary(origin, position)
+	return err
+}
+
+// waitForEventAndPrimary is waitForEvent that also returns api.MirrorStatus.Primary.
+func (r *realm) waitForEventAndPrimary(origin string, position api.Position) (primary string, _ error) {
+	request := api.ReadEventsRequest{Realm: origin, After: api.Cursor(position - 1), Limit: 1, History: api.CurrentHistory, Wait: true}
+	for page, err := range api.ReplayPages(r.ctx, r.client, request) {
+		if page.Mirror != nil {
+			primary = page.Mirror.Primary
+		}
+		if err != nil || len(page.Events) > 0 {
+			return primary, err
+		}
 	}
-	return r.ctx.Err()
+	return "", r.ctx.Err()
 }
 
 // fillHistory appends history through writer and returns the events per second.

@@ -49,8 +49,8 @@ func validateHistory(history load.History) error {
 // openTarget connects to the endpoints of target, or starts one site without headquarters.
 func (r *run) openTarget(target Target) (*realm, error) {
 	if len(target.Endpoints) > 0 {
-		if r.SyncDelay != 0 || r.NodeCores != 0 {
-			return nil, errors.New("--sync-delay and --node-cores apply only to nodes that the benchmark starts; remove them or --endpoint")
+		if r.SyncDelay != 0 || r.NodeCores != 0 || r.CommitInterval != 0 {
+			return nil, errors.New("--commit-interval, --sync-delay and --node-cores apply only to nodes that the benchmark starts; remove them or --endpoint")
 		}
 		return r.connectRealm(target.Endpoints, connectTimeout)
 	}

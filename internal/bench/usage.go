@@ -67,31 +67,33 @@ func readOwnCPUSeconds() float64 {
 	return usage.CPUSeconds
 }
 
-func scrapeProcessUsage(ctx context.Context, metricsClient *http.Client, baseURL string) (Usage, error) {
+// scrapeMetrics returns the value of each of names, which must be a counter or gauge without labels.
+func scrapeMetrics(ctx context.Context, metricsClient *http.Client, baseURL string, names ...string) ([]float64, error) {
+	values := make([]float64, len(names))
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, baseURL+"/metrics", nil)
 	if err != nil {
-		return Usage{}, err
+		return values, err
 	}
 	response, err := metricsClient.Do(request)
 	if err != nil {
-		return Usage{}, err
+		return values, err
 	}
 	defer response.Body.Close()
 	parser := expfmt.NewTextParser(model.UTF8Validation)
 	families, err := parser.TextToMetricFamilies(response.Body)
-	readValue := func(name string) float64 {
-		for _, metric := range families[name].GetMetric() {
-			return metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
+	for index, name := range names {
+		metrics := families[name].GetMetric()
+		if len(metrics) == 0 {
+			return values, fmt.Errorf("%s/metrics has no metric %s", baseURL, name)
 		}
-		err = fmt.Errorf("%s/metrics has no metric %s", baseURL, name)
-		return 0
+		values[index] = metrics[0].GetCounter().GetValue() + metrics[0].GetGauge().GetValue()
 	}
-	usage := Usage{
-		CPUSeconds:   readValue("process_cpu_seconds_total"),
-		MaxRSSBytes:  int64(readValue("process_resident_memory_bytes")),
-		MaxOpenFiles: int(readValue("process_open_fds")),
-	}
-	return usage, err
+	return values, err
+}
+
+func scrapeProcessUsage(ctx context.Context, metricsClient *http.Client, baseURL string) (Usage, error) {
+	values, err := scrapeMetrics(ctx, metricsClient, baseURL, "process_cpu_seconds_total", "process_resident_memory_bytes", "process_open_fds")
+	return Usage{CPUSeconds: values[0], MaxRSSBytes: int64(values[1]), MaxOpenFiles: int(values[2])}, err
 }
 
 // listUsageSources reads /proc for the nodes that the run started, and /metrics for others.

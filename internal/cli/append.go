@@ -10,18 +10,16 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/client"
-	"github.com/kolvana/realmlog/internal/cli/importer"
 	"github.com/kolvana/realmlog/internal/event/eventjson"
 )
 
 type appendFlags struct {
 	id, eventType, data, dataFile, metadata string
-	expectedVersion, file, overlap          string
+	expectedVersion, file                   string
 	expectedHistory                         api.HistoryID
-	format, delimiter                       string
-	fields                                  importer.Fields
-	numberColumns                           []string
-	seal, raw                               bool
+	seal                                    bool
+	onDuplicate                             string
+	importFlags
 }
 
 func newAppendCommand() *cobra.Command {
@@ -31,9 +29,10 @@ func newAppendCommand() *cobra.Command {
 		Short: "Append one event, or import JSON Lines, CSV or CloudEvents",
 		Long: `With --data or --data-file, append one event to STREAM.
 
-Otherwise import JSON Lines from --file or standard input. A line is an object
-with "id", "type", "data" and, without STREAM, "stream". An interrupted import
-can be run again: stored events are skipped.`,
+Otherwise import JSON Lines, a JSON array or CSV from --file or standard input.
+A JSON line is an object with "id", "type", "data" and, without STREAM, "stream".
+A line without an ID gets one from --source and its index. So an interrupted
+import, or one of a file that has grown, can be run again: stored events are skipped.`,
 		Example: `  realmlog append site-01/sensor-17 --type SensorReading --data '{"temperature_c": 21.4}'
   realmlog append --file events.jsonl
   realmlog append site-01/sensor/ --file readings.csv --type Reading --stream-field sensor --id-field time`,
@@ -41,6 +40,9 @@ can be run again: stored events are skipped.`,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			expectedVersion, err := eventjson.ParseExpectedVersion(options.expectedVersion)
 			if err != nil {
+				return err
+			}
+			if options.options.SkipDuplicates, err = api.ParseOnDuplicate(options.onDuplicate); err != nil {
 				return err
 			}
 			if command.Flags().Changed("data") || command.Flags().Changed("data-file") {
@@ -58,20 +60,10 @@ can be run again: stored events are skipped.`,
 	flags.BoolVar(&options.seal, "seal", false, "make this the stream's last event, permanently")
 	flags.StringVar(&options.expectedVersion, "expected-version", "any", "last version of STREAM, or no_stream, stream_exists or any")
 	flags.TextVar(&options.expectedHistory, "expected-history", options.expectedHistory, "history `ID` in which --expected-version was read; fails if that event is lost")
+	flags.StringVar(&options.onDuplicate, "on-duplicate", "refuse", "`action` for an append of which some events are stored: refuse or skip; an import splits a refused append, which is slower")
 	flags.StringVarP(&options.file, "file", "f", "-", "`file` to import; - is standard input")
-	flags.StringVar(&options.overlap, "overlap", "", "`action` for first lines without IDs that equal an earlier import: skip if the file has grown, extend if it is also not an older copy, or append (default: refuse)")
-	flags.BoolVar(&options.raw, "raw", false, "import each line as the data of an event of --type")
 	command.MarkFlagsMutuallyExclusive("data", "data-file", "file")
-	flags.StringVar(&options.format, "format", "", "events (JSON Lines), raw, csv or cloudevents (default: csv for a .csv file, else events)")
-	flags.StringArrayVar(&options.fields.ID, "id-field", nil, "`field` or column with the event ID, or a JSON Pointer; repeat it to combine several")
-	flags.StringVar(&options.fields.Type, "type-field", "", "`field` with the event type")
-	flags.StringVar(&options.fields.Stream, "stream-field", "", "`field` whose value follows STREAM in the name of each event's stream")
-	flags.StringVar(&options.delimiter, "delimiter", "", "`character` between CSV columns, or tab (default: a comma)")
-	flags.StringArrayVar(&options.numberColumns, "number-column", nil, "CSV `column` to store as a JSON number instead of a string; repeatable")
-	command.MarkFlagsMutuallyExclusive("raw", "format")
-	for _, importFlag := range []string{"raw", "format", "id-field", "type-field", "stream-field", "delimiter", "number-column"} {
-		command.MarkFlagsMutuallyExclusive("data", "data-file", importFlag)
-	}
+	options.addImportFlags(command)
 	return command
 }
 
@@ -125,7 +117,10 @@ func (f appendFlags) appendEvent(command *cobra.Command, stream string, expected
 		return err
 	}
 	return withClient(command, extractRealm(stream), func(ctx context.Context, store *client.Client) error {
-		results, err := store.Append(ctx, api.StreamAppend{Stream: stream, ExpectedVersion: expectedVersion, ExpectedHistory: f.expectedHistory, Events: []api.NewEvent{event}})
+		results, err := store.Append(ctx, api.StreamAppend{
+			Stream: stream, ExpectedVersion: expectedVersion, ExpectedHistory: f.expectedHistory,
+			SkipDuplicates: f.options.SkipDuplicates, Events: []api.NewEvent{event},
+		})
 		if err != nil {
 			return suggestRetryWithID(err, event.ID)
 		}

@@ -41,7 +41,7 @@ func (r *restoration) restoreFromArchive(ctx context.Context, state api.RestoreT
 		return api.Incarnation{}, fmt.Errorf("--history %q must be 16 hexadecimal digits or %s", r.archiveHistory, api.CurrentHistory)
 	}
 	if strings.TrimSuffix(state.ArchiveURL, "/") == strings.TrimSuffix(r.archiveURL, "/") {
-		return r.confirmAndRestore(ctx, api.Incarnation{Realm: state.Realm}, func(request api.RestoreRequest) (api.Incarnation, error) {
+		return r.confirmAndRestore(func(request api.RestoreRequest) (api.Incarnation, error) {
 			request.FromArchive = history
 			return r.uploadBackup(ctx, request, strings.NewReader(""))
 		})
@@ -53,8 +53,7 @@ func (r *restoration) restoreFromArchive(ctx context.Context, state api.RestoreT
 	export := func(_ int, buffer []byte, positions eventlog.Range) ([]byte, api.Position, error) {
 		return log.Export(buffer, positions, eventlog.MaxFetchBytes)
 	}
-	source := api.Incarnation{Realm: state.Realm, ParentPosition: manifest.OwnMark.Position, ParentTime: manifest.CommitTime()}
-	return r.confirmAndRestore(ctx, source, func(request api.RestoreRequest) (api.Incarnation, error) {
+	return r.confirmAndRestore(func(request api.RestoreRequest) (api.Incarnation, error) {
 		reader, writer := io.Pipe()
 		defer reader.Close()
 		go func() { writer.CloseWithError(backup.Write(writer, backup.Header{Manifest: manifest}, export)) }()

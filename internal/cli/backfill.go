@@ -15,9 +15,9 @@ var backfillResource = resource[api.Backfill]{
 	get:  (*client.Client).GetBackfill,
 	describeState: func(backfill api.Backfill) (string, bool) {
 		if backfill.Message != "" {
-			return fmt.Sprintf("%s: %s", backfill.State, backfill.Message), false
+			return fmt.Sprintf("%s%s: %s", backfill.State, formatProgress(backfill.Progress), backfill.Message), false
 		}
-		return fmt.Sprintf("%s, with %d of %d satisfied and %d failed", backfill.State, backfill.SatisfiedCount, backfill.TotalCount, backfill.FailedCount),
+		return fmt.Sprintf("%s, with %d of %d satisfied and %d failed", backfill.State, backfill.SatisfiedCount, backfill.TotalCount, backfill.FailedCount) + formatProgress(backfill.Progress),
 			backfill.State == api.BackfillSucceeded
 	},
 }
@@ -47,7 +47,7 @@ func newBackfillCommand() *cobra.Command {
 func newBackfillCreateCommand() *cobra.Command {
 	var request api.CreateBackfillRequest
 	command := backfillResource.newCreateCommand("Ask for every partition of a range",
-		"  realmlog backfill create 'site-01/forecast/{2027-01-01..2027-01-31}' --wait",
+		"  realmlog backfill create 'site-*/forecast/{2027-01-01..2027-01-31}' --wait",
 		func(command *cobra.Command, builds api.Builds, id, partition string) (api.Backfill, error) {
 			request.ID, request.Partition = id, partition
 			return builds.CreateBackfill(command.Context(), request)

@@ -32,6 +32,7 @@ func newBenchCommand() *cobra.Command {
 		newBenchCatchupCommand(),
 		newBenchSizeCommand(),
 		newBenchFailoverCommand(),
+		newBenchPromotionCommand(),
 		newBenchRestartCommand(),
 		newBenchBuildsCommand(),
 		newBenchPrepareTLSCommand(),
@@ -116,6 +117,7 @@ func addBenchHostFlags(flags *pflag.FlagSet, host *bench.Host) {
 	flags.IntVar(&host.Nodes, "nodes", 5, "nodes per site")
 	flags.IntVar(&host.NodeCores, "node-cores", 0, "GOMAXPROCS of a site node (default: by fleet size)")
 	addDurationFlag(flags, &host.SyncDelay, "sync-delay", 0, "delay added to each fsync of a site node")
+	addDurationFlag(flags, &host.CommitInterval, "commit-interval", 0, "commit_interval of a site node")
 	flags.StringVar(&host.Directory, "data-dir", "", "directory in which the nodes get a new subdirectory (default: the temporary directory)")
 	flags.BoolVar(&host.TLS, "tls", false, "use TLS and authentication on every connection")
 	flags.StringVar((*string)(&host.CertificateDirectory), "cert-dir", "", "`directory` from 'bench prepare-tls' for --tls (default: a new one)")

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"time"
 
@@ -40,16 +41,29 @@ func newBenchCatchupCommand() *cobra.Command {
 	flags.IntVar(&c.layout.BasePort, "hq-base-port", 7500, "first port of --hq-hosts; each node takes four")
 	flags.StringSliceVar(&c.options.HQLinkAddresses, "hq-links", nil, "link addresses of the headquarters at --endpoint, instead of --hq-hosts")
 	flags.TimeVar(&c.options.HealAt, "heal-at", time.Time{}, []string{time.RFC3339}, "RFC 3339 time of the heal (default: once all sites have their backlogs)")
+	flags.StringVar(&c.options.ProfileDirectory, "profile-dir", "", "`directory` for profiles of the nodes of headquarters; with hq-node, it opens their debug routes to every user")
 	command.Flags().IntVar(&c.options.HQNodes, "hq-nodes", 5, "nodes of headquarters")
 	c.addOutputFlags(command.Flags())
-	command.AddCommand(c.newSiteCommand(), c.newHQLoadCommand(), c.newConsumersCommand(), c.newHQNodeCommand(), c.newMergeCommand())
+	command.AddCommand(c.newSiteCommand(), c.newEmulatorCommand(), c.newHQLoadCommand(), c.newConsumersCommand(), c.newHQNodeCommand(), c.newMergeCommand())
 	return command
 }
 
 func addCatchupScenarioFlags(flags *pflag.FlagSet, scenario *bench.CatchupScenario) {
 	scenario.EventCount = 500_000
 	addWorkloadFlags(flags, &scenario.Workload, &scenario.History)
-	flags.IntVar(&scenario.SiteCount, "sites", 4, "count of sites")
+	flags.IntVar(&scenario.SiteCount, "sites", 4, "count of sites with real nodes")
+	flags.IntVar(&scenario.EmulatedSiteCount, "emulated-sites", 0, "count of further sites, which run inside the benchmark")
+	flags.IntVar(&scenario.EmulatorCount, "emulators", 1, "count of emulator commands that divide --emulated-sites")
+	flags.IntVar(&scenario.LargeSiteCount, "large-sites", 0, "how many of --emulated-sites are large")
+	flags.Float64Var(&scenario.LargeFactor, "large-factor", 100, "factor of --events, --rate and --streams at a large site")
+	flags.Float64Var(&scenario.LargeLinkMbitPerSecond, "large-link-mbit-s", 50, "--link-mbit-s of a large site; 0 is uncapped")
+	addDurationFlag(flags, &scenario.LargeRTT, "large-rtt", 50*time.Millisecond, "--rtt of a large site")
+	flags.StringSliceVar(&scenario.HQExports, "hq-exports", nil, "stream `PREFIXES` of headquarters that sites receive; {realm} is the site (default: hq/)")
+	flags.IntVar(&scenario.PriorityBytes, "priority-bytes", 100_000, "payload of the priority events that end the backlog of each real site; 0 is none")
+	flags.StringVar(&scenario.ArchiveURL, "archive", "", "`URL` of a new archive of headquarters")
+	flags.BoolVar(&scenario.OmitsSiteReads, "no-site-reads", false, "omit the backlog series and the freshness of real sites, whose reads load headquarters")
+	flags.Float64Var(&scenario.WantRate, "want-rate", 0, "wants per second for a trivial job at headquarters, until the backlogs are indexed")
+	addDurationFlag(flags, &scenario.Idle, "idle", 0, "measured time before the cut, with all sites connected and no events")
 	flags.Float64Var(&scenario.Rate, "rate", 750, "mean live appends per second at a site")
 	flags.Float64Var(&scenario.HQRate, "hq-rate", 200, "live appends per second at headquarters, which every site mirrors")
 	flags.Float64Var(&scenario.ForwardedRate, "forwarded-rate", 5, "appends per second that a site forwards to headquarters while it catches up")
@@ -66,7 +80,7 @@ func addCatchupScenarioFlags(flags *pflag.FlagSet, scenario *bench.CatchupScenar
 	addDurationFlag(flags, &scenario.Warmup, "warmup", 3*time.Second, "time under live load before the baseline")
 	addDurationFlag(flags, &scenario.Baseline, "baseline", 10*time.Second, "measured time under live load before the heal")
 	addDurationFlag(flags, &scenario.SteadyState, "steady-state", 5*time.Second, "measured time under live load after the catch-up")
-	flags.StringSliceVar(&scenario.Faults, "faults", nil, "faults during the catch-up: hq-leader, hq-follower, hq-slow, flap, site-leaders")
+	flags.StringSliceVar(&scenario.Faults, "faults", nil, "faults during the catch-up: hq-leader, hq-follower, hq-slow, hq-slow-disk, flap, site-leaders")
 	addDurationFlag(flags, &scenario.FaultDelay, "fault-delay", 3*time.Second, "time from the heal to the faults")
 }
 
@@ -76,6 +90,10 @@ func (c *catchupFlags) addOutputFlags(flags *pflag.FlagSet) {
 }
 
 func (c *catchupFlags) resolveOptions(endpoints []string) bench.CatchupOptions {
+	if c.options.Scenario.EmulatedSiteCount > 0 {
+		// Each move of a link makes its site warn of a handshake with every other node.
+		slog.SetLogLoggerLevel(slog.LevelError)
+	}
 	options := c.options
 	options.HQEndpoints = append(endpoints, c.layout.ListEndpoints()...)
 	options.HQLinkAddresses = append(options.HQLinkAddresses, c.layout.ListLinkAddresses()...)
@@ -122,6 +140,15 @@ func (c *catchupFlags) newSiteCommand() *cobra.Command {
 	return command
 }
 
+func (c *catchupFlags) newEmulatorCommand() *cobra.Command {
+	command := newBenchmarkCommand("emulator", "Run one share of --emulated-sites against a headquarters elsewhere", &c.options.Host,
+		func(ctx context.Context, endpoints []string) (bench.CatchupPart, error) {
+			return bench.MeasureCatchupEmulator(ctx, c.resolveOptions(endpoints))
+		})
+	command.Flags().IntVar(&c.options.EmulatorNumber, "emulator-number", 0, "this machine's share, from 1 to --emulators")
+	return command
+}
+
 func (c *catchupFlags) newHQLoadCommand() *cobra.Command {
 	return newBenchmarkCommand("hq-load", "Run the live load of a headquarters elsewhere", &c.options.Host,
 		func(ctx context.Context, endpoints []string) (bench.CatchupPart, error) {
@@ -153,7 +180,7 @@ func (c *catchupFlags) newHQNodeCommand() *cobra.Command {
 func (c *catchupFlags) newMergeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "merge FILE...",
-		Short: "Combine the outputs of all `site` commands, `hq-load` and `consumers` into one result",
+		Short: "Combine the outputs of all roles into one result",
 		Args:  cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
 			result, err := c.summarize(mergeCatchupFiles(paths))
@@ -175,7 +202,7 @@ func mergeCatchupFiles(paths []string) (bench.CatchupPart, error) {
 			return bench.CatchupPart{}, err
 		}
 		if err := json.Unmarshal(eventjson.TrimByteOrderMark(data), &parts[index]); err != nil {
-			return bench.CatchupPart{}, fmt.Errorf("%s must hold the standard output of one successful `site`, `hq-load` or `consumers` command: %w", path, err)
+			return bench.CatchupPart{}, fmt.Errorf("%s must hold the standard output of one successful role of `bench catchup`: %w", path, err)
 		}
 	}
 	return bench.MergeCatchupParts(parts)

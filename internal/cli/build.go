@@ -18,6 +18,7 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/client"
 	"github.com/kolvana/realmlog/internal/base/notify"
+	"github.com/kolvana/realmlog/internal/fleet"
 )
 
 // clientMethod is a method expression of client.Client, such as (*client.Client).GetWant.
@@ -65,6 +66,10 @@ func (r resource[Item]) findRealm(command *cobra.Command, id string) (string, er
 	endpointsByRealm, err := fetchFleetEndpoints(command)
 	if err != nil {
 		return "", err
+	}
+	// The nodes of a promoted standby serve only headquarters.
+	if slices.Equal(endpointsByRealm[fleet.Standby], endpointsByRealm[fleet.HQ]) {
+		delete(endpointsByRealm, fleet.Standby)
 	}
 	realms := slices.Sorted(maps.Keys(endpointsByRealm))
 	var group errgroup.Group

@@ -59,7 +59,7 @@ func (l listing[Item]) newCommand() *cobra.Command {
 		flags.StringVar(&request.Job, "job", "", "only "+l.plural+" of this job")
 	}
 	if slices.Contains(l.filters, "source") {
-		flags.StringVar(&request.Source, "source", "", "user, schedule, backfill, input, taint, remote, resume, optional or all (default: user in a table without filters, otherwise all)")
+		flags.StringVar(&request.Source, "source", "", "user, schedule, backfill, input, taint, stale, remote, resume, optional, confirmation or all (default: user in a table without filters, otherwise all)")
 	}
 	if slices.Contains(l.filters, "partition-prefix") {
 		flags.StringVar(&request.PartitionPrefix, "partition-prefix", "", "only partitions with this prefix, which includes the realm")

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -18,10 +17,11 @@ type certFlags struct{ directory string }
 func newCertCommand() *cobra.Command {
 	var c certFlags
 	command := newGroupCommand("cert", "Create, list and revoke certificates",
-		c.newCACommand(),
-		c.newIssueCommand(certs.KindNode, "Issue or renew the certificate of a node"),
-		c.newIssueCommand(certs.KindClient, "Issue or renew a certificate for the user NAME of one realm"),
-		c.newListCommand(), c.newRevokeCommand())
+		rejectClientFlags(c.newCACommand()),
+		rejectClientFlags(c.newIssueCommand(certs.KindNode, "Issue or renew the certificate of a node")),
+		rejectClientFlags(c.newIssueCommand(certs.KindClient, "Issue or renew a certificate for the user NAME of one realm")),
+		c.newDelegateCommand(), c.newRotateCommand(),
+		rejectClientFlags(c.newListCommand()), c.newRevokeCommand(), newRevocationsCommand())
 	command.PersistentFlags().StringVar(&c.directory, "dir", "certs", "`directory` of the certificate authority")
 	return command
 }
@@ -48,6 +48,7 @@ func (c *certFlags) locateRevocations() string {
 func (c *certFlags) newIssueCommand(kind certs.Kind, summary string) *cobra.Command {
 	subject := certs.Subject{Kind: kind}
 	var hosts []string
+	var usersPath string
 	var validity time.Duration
 	command := &cobra.Command{
 		Use:   string(kind) + " NAME --realm REALM",
@@ -62,7 +63,12 @@ func (c *certFlags) newIssueCommand(kind certs.Kind, summary string) *cobra.Comm
 				return err
 			}
 			subject.Name = arguments[0]
-			files, err := issuer.Issue(subject, hosts, validity)
+			var files certs.Files
+			if kind == certs.KindNode {
+				files, err = issuer.Issue(subject, hosts, validity)
+			} else {
+				files, err = issueClientCertificate(command, issuer, subject, usersPath, validity)
+			}
 			if err != nil {
 				return err
 			}
@@ -75,6 +81,8 @@ func (c *certFlags) newIssueCommand(kind certs.Kind, summary string) *cobra.Comm
 	if kind == certs.KindNode {
 		command.Flags().StringSliceVar(&hosts, "host", nil, "DNS `name` or IP address at which clients reach the node; repeatable (required)")
 		cobra.CheckErr(command.MarkFlagRequired("host"))
+	} else {
+		command.Flags().StringVar(&usersPath, "users-file", "", "`file` with the user to bind the certificate to (default: REALM-users.yaml or users.yaml)")
 	}
 	return command
 }
@@ -110,52 +118,4 @@ func (c *certFlags) newListCommand() *cobra.Command {
 			return printCertificates(command, records)
 		},
 	}
-}
-
-func (c *certFlags) newRevokeCommand() *cobra.Command {
-	var serial string
-	var isDryRun bool
-	command := &cobra.Command{
-		Use:     "revoke REALM[/NAME]",
-		Short:   "Revoke all certificates of a realm, or of one of its nodes or users",
-		Example: "  realmlog cert revoke site-07\n  realmlog cert revoke hq/dashboard",
-		Args:    requireArgument("REALM or REALM/NAME"),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			issuer, records, err := c.listRecords()
-			records = slices.DeleteFunc(records, func(record certs.Record) bool {
-				isNamed := arguments[0] == record.Realm || arguments[0] == record.Realm+"/"+record.Name
-				return !isNamed || command.Flags().Changed("serial") && serial != record.Serial
-			})
-			switch {
-			case err != nil:
-				return err
-			case len(records) == 0:
-				return fmt.Errorf("no certificate of %q matches; see `realmlog cert list`; to revoke one that a restored directory lacks, issue another for its name and revoke that name", arguments[0])
-			case isDryRun:
-				return printCertificates(command, records)
-			}
-			if command.Flags().Changed("serial") {
-				return c.revokeRecords(command, issuer, records)
-			}
-			return c.revokeRecords(command, issuer, records, arguments[0])
-		},
-	}
-	command.Flags().StringVar(&serial, "serial", "", "revoke only the certificate with this serial `number`")
-	command.Flags().BoolVar(&isDryRun, "dry-run", false, "list the selected certificates and change nothing")
-	addConfirmationFlag(command)
-	return command
-}
-
-func (c *certFlags) revokeRecords(command *cobra.Command, issuer *certs.Issuer, records []certs.Record, names ...string) error {
-	if err := requireConfirmation(command, fmt.Sprintf("revoke %d certificates of realm %s permanently", len(records), records[0].Realm)); err != nil {
-		return err
-	}
-	if err := issuer.Revoke(records, names...); err != nil {
-		return err
-	}
-	for index := range records {
-		records[index].Revoked = true
-	}
-	fmt.Fprintf(command.ErrOrStderr(), "Copy %s to every node; each reloads it by itself.\n", c.locateRevocations())
-	return printCertificates(command, records)
 }

@@ -46,15 +46,19 @@ func newDevCommand() *cobra.Command {
 	flags.IntVar(&options.Nodes, "nodes", 5, "nodes per site")
 	flags.IntVar(&options.HQNodes, "hq-nodes", 5, "nodes of headquarters")
 	flags.IntVar(&options.HQStorageNodes, "hq-storage-nodes", 0, "further nodes of headquarters that hold mirrors and do not vote")
+	flags.BoolVar(&options.HasStandby, "standby", false, "add the realm standby, sized as headquarters, which mirrors every realm and can be promoted")
 	flags.IntVar(&options.SpareNodes, "spare-nodes", 0, "further nodes per realm that are configured but not started, for membership changes")
 	flags.IntVar(&options.Workers, "workers", 2, "workers per realm")
 	flags.IntVar(&options.WorkerSlots, "worker-slots", fleet.DefaultWorkerSlots, "concurrent runs per worker")
 	flags.BoolVar(&dev.runsDemo, "demo", false, "add sensor traffic and the greenhouse jobs")
 	flags.StringVar(&options.Directory, "data-dir", "", "directory of the fleet; an existing one resumes (default: a temporary directory, deleted on exit)")
 	flags.BoolVar(&options.TLS, "tls", false, "use TLS and authentication on every connection (default: as in the resumed fleet)")
+	flags.BoolVar(&options.MQTT, "mqtt", false, "give each node an MQTT listener")
+	flags.BoolVar(&options.Kafka, "kafka", false, "give each node a Kafka listener")
 	flags.BoolVar(&options.ProxyPeers, "proxy-peers", false, "give each node and worker its own proxies, so that it can be isolated")
 	flags.DurationVar(&options.HeartbeatInterval, "heartbeat-interval", 5*time.Second, "interval of run heartbeats")
 	flags.DurationVar(&options.LeaseTimeout, "lease-timeout", 30*time.Second, "silence after which a run fails")
+	flags.StringSliceVar(&options.PriorityPrefixes, "priority-prefixes", nil, "stream `PREFIXES` of the sites that headquarters receives ahead of a backlog, as in {realm}/alarm/ (default: none, or as in the resumed fleet)")
 	flags.StringSliceVar(&options.HQExports, "hq-exports", nil, "stream `PREFIXES` of headquarters that sites receive; {realm} is the site (default: hq/, or as in the resumed fleet)")
 	flags.StringVar(&options.ArchiveURL, "archive", "", "`URL` of the archive of headquarters: s3://BUCKET/PREFIX or file:///DIRECTORY (default: as in the resumed fleet)")
 	flags.Int64Var(&options.RetentionBytes, "retention-bytes", 0, "each node's budget for events and their indexes, from 33554432 on (default: nothing is deleted)")
@@ -107,6 +111,9 @@ func (d *devFlags) resolveOptions(command *cobra.Command) (err error) {
 	if !command.Flags().Changed("tls") {
 		options.TLS = fleet.HasCertificates(options.Directory)
 	}
+	if !command.Flags().Changed("standby") {
+		options.HasStandby = saved.HasStandby
+	}
 	adoptSaved("sites", &options.Sites, saved.Sites)
 	adoptSaved("nodes", &options.Nodes, saved.Nodes)
 	adoptSaved("hq-nodes", &options.HQNodes, saved.HQNodes)
@@ -154,6 +161,7 @@ func (d *devFlags) run(command *cobra.Command) error {
 		return err
 	}
 	d.options.SharesMemory = true
+	d.options.Enrollment = newDevEnrollment()
 	local, err := fleet.New(d.options)
 	if err != nil {
 		return err
@@ -184,6 +192,9 @@ func (d *devFlags) serveFleet(command *cobra.Command, local *fleet.Fleet, listen
 	if err != nil {
 		return err
 	}
+	if err := delegateToLocalFleet(ctx, local); err != nil {
+		return err
+	}
 	err = printResult(command, local.Describe(), func(output io.Writer) {
 		fmt.Fprintf(output, "Ready in %.1f s. Ctrl-C stops the fleet.\n", time.Since(start).Seconds())
 		if isTemporary {
@@ -207,12 +218,25 @@ func writeFleetSummary(output io.Writer, local *fleet.Fleet, controlAddress stri
 	const maxListedRealms = 6
 	realms := local.Realms()
 	fmt.Fprintln(output)
-	writeRow(output, "REALM", "NODES", "WORKERS", "CONSOLE AND HTTP API", "GRPC")
-	for _, realm := range realms[:min(len(realms), maxListedRealms)] {
-		writeRow(output, realm.Name, len(realm.Nodes), len(realm.Workers), realm.Nodes[0].URL(""), realm.Nodes[0].GRPCAddress)
+	for index, realm := range realms[:min(len(realms), maxListedRealms)] {
+		first := realm.Nodes[0]
+		header := []any{"REALM", "NODES", "WORKERS", "CONSOLE AND HTTP API", "GRPC"}
+		row := []any{realm.Name, len(realm.Nodes), len(realm.Workers), first.URL(""), first.GRPCAddress}
+		if first.MQTTAddress != "" {
+			header = append(header, "MQTT")
+			row = append(row, first.MQTTAddress)
+		}
+		if first.KafkaAddress != "" {
+			header = append(header, "KAFKA")
+			row = append(row, first.KafkaAddress)
+		}
+		if index == 0 {
+			writeRow(output, header...)
+		}
+		writeRow(output, row...)
 	}
 	if len(realms) > maxListedRealms {
-		fmt.Fprintf(output, "and %d more sites\n", len(realms)-maxListedRealms)
+		fmt.Fprintf(output, "and %d more realms\n", len(realms)-maxListedRealms)
 	}
 	if directory := local.Certificates(); directory != "" {
 		admin := directory.AdminLogin()
@@ -223,6 +247,9 @@ func writeFleetSummary(output io.Writer, local *fleet.Fleet, controlAddress stri
 		fmt.Fprintf(output, "  export REALMLOG_CONTROL=%s\n", controlAddress)
 	}
 	fmt.Fprintln(output, "  realmlog status\n  realmlog replay --follow")
+	if local.Certificates() != "" {
+		fmt.Fprintln(output, `  realmlog join --token "$(realmlog site invite site-new)" --dir node-1 --host 127.0.1.1`)
+	}
 	if links := local.Describe().Links; len(links) > 0 {
 		fmt.Fprintf(output, "  realmlog dev cut %[1]s\n  realmlog dev heal %[1]s\n", links[0].From)
 	}

@@ -23,6 +23,7 @@ func runDemo(ctx context.Context, local *fleet.Fleet) error {
 	}
 	headquarters := clients[fleet.HQ]
 	delete(clients, fleet.HQ)
+	delete(clients, fleet.Standby)
 	greenhouse.RunDemo(ctx, headquarters, clients)
 	return nil
 }

@@ -162,7 +162,8 @@ func (r *appendRepeater) repeatAppend(ctx context.Context, store api.Store, part
 		r.DuplicateCount++
 	case err == nil:
 		r.AppendedCount++
-	case slices.Contains([]api.Code{api.CodeWrongExpectedVersion, api.CodeEventIDConflict, api.CodeEventIDExpired, api.CodeStreamSealed, api.CodeInvalidArgument}, code):
+	case slices.Contains([]api.Code{api.CodeWrongExpectedVersion, api.CodeEventIDConflict, api.CodeEventIDExpired, api.CodeStreamSealed, api.CodeInvalidArgument}, code),
+		code == api.CodeFailedPrecondition && api.AsError(err, api.CodeInternal).Lost != nil:
 		r.recordRefusal(parts, err, refusals)
 	default:
 		return err

@@ -25,7 +25,7 @@ const fleetRequestTimeout = 5 * time.Second
 // addClientFlags defines the flags that every client command inherits from the root command.
 func addClientFlags(flags *pflag.FlagSet) {
 	flags.String("endpoint", "", "comma-separated gRPC or HTTP addresses of one realm's nodes (default: $REALMLOG_ENDPOINT, else the local fleet)")
-	flags.String("via", "", "`realm` of the local fleet to connect to (default: the realm that the command names, else hq)")
+	flags.String("via", "", "`realm` to connect to, in the local fleet or among the endpoints of two data centres (default: the realm that the command names, else hq)")
 	flags.Bool("no-discovery", os.Getenv("REALMLOG_NO_DISCOVERY") == "1", "use only the given endpoints, not the realm's other nodes (or REALMLOG_NO_DISCOVERY=1)")
 	addCredentialFlags(flags)
 }
@@ -65,7 +65,7 @@ func resolveEndpoints(command *cobra.Command, realm string) ([]string, error) {
 	via, _ := command.Flags().GetString("via")
 	switch endpoints := readEndpoints(command); {
 	case len(endpoints) > 0 && via != "":
-		return nil, errors.New("--via selects a realm of the local fleet and cannot be combined with --endpoint or REALMLOG_ENDPOINT")
+		return nil, errors.New("this command cannot combine --via with --endpoint or REALMLOG_ENDPOINT")
 	case len(endpoints) > 0:
 		return endpoints, nil
 	case command.Flags().Changed("endpoint"):
@@ -103,6 +103,10 @@ func fetchFleetEndpoints(command *cobra.Command) (map[string][]string, error) {
 			endpointsByRealm[realm.Name] = append(endpointsByRealm[realm.Name], node.GRPCAddress)
 		}
 	}
+	// The name of the standby keeps its nodes, so that a repeated promotion does not switch back.
+	if slices.ContainsFunc(description.Realms, func(realm fleet.RealmDescription) bool { return realm.ServedRealm == fleet.HQ }) {
+		endpointsByRealm[fleet.HQ] = endpointsByRealm[fleet.Standby]
+	}
 	return endpointsByRealm, nil
 }
 
@@ -121,13 +125,23 @@ func newClientWithLogin(command *cobra.Command, config client.Config, settings l
 	return credentials.NewClient(config)
 }
 
-// connectClient returns a client that has reached a node of resolveEndpoints.
+// resolveClientConfig is resolveEndpoints, except that --via selects among the given endpoints, so that the client follows a promotion.
+func resolveClientConfig(command *cobra.Command, realm string) (config client.Config, err error) {
+	via, _ := command.Flags().GetString("via")
+	if endpoints := readEndpoints(command); len(endpoints) > 0 {
+		return client.Config{Endpoints: endpoints, Realm: via}, nil
+	}
+	config.Endpoints, err = resolveEndpoints(command, realm)
+	return config, err
+}
+
+// connectClient returns a client that has reached a node of resolveClientConfig.
 func connectClient(command *cobra.Command, realm string) (*client.Client, error) {
-	endpoints, err := resolveEndpoints(command, realm)
+	config, err := resolveClientConfig(command, realm)
 	if err != nil {
 		return nil, err
 	}
-	connection, err := newClient(command, client.Config{Endpoints: endpoints})
+	connection, err := newClient(command, config)
 	if err != nil {
 		return nil, err
 	}

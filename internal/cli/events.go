@@ -15,7 +15,6 @@ import (
 	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/event/eventjson"
 	"github.com/kolvana/realmlog/internal/event/eventtable"
-	"github.com/kolvana/realmlog/internal/log/history"
 )
 
 // eventPrinter has the flags and the output that read and replay share.
@@ -43,14 +42,6 @@ func (p *eventPrinter) addFlags(command *cobra.Command) {
 	flags.BoolVarP(&p.follow, "follow", "f", false, "continue with live events until interrupted")
 	flags.BoolVar(&p.backward, "backward", false, "newest first")
 	flags.TextVar(&p.history, "history", p.history, "history `ID` in which the start was read, or \"current\"; fails if its event is lost")
-	flags.Func("founding-id", "", func(text string) error {
-		p.history = history.ParseFoundingID(text)
-		return nil
-	})
-	flags.Uint64("generation", 0, "")
-	for _, replaced := range []string{"founding-id", "generation"} {
-		flags.Lookup(replaced).Hidden = true
-	}
 	addConsistencyFlag(command, &p.stale)
 	command.MarkFlagsMutuallyExclusive("follow", "backward")
 }

@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -20,13 +22,13 @@ const maxJobFileBytes = 8 << 20
 
 var jobListing = listing[api.JobInfo]{
 	plural:  "jobs",
-	columns: []any{"NAME", "PUBLISHED BY", "VERSION", "PARTITION", "SCHEDULE", "UPDATED", "CODE VERSION"},
+	columns: []any{"NAME", "PUBLISHED BY", "VERSION", "PARTITION", "SCHEDULE", "UPDATED", "CODE VERSION", "CANARY"},
 	formatRow: func(job api.JobInfo) []any {
 		cron := ""
 		if job.Schedule != nil {
 			cron = job.Schedule.Cron
 		}
-		return []any{job.Name, job.Realm, job.Version, job.Partition, cron, formatTime(job.UpdatedAt), job.CodeVersion}
+		return []any{job.Name, job.Realm, job.Version, job.Partition, cron, formatTime(job.UpdatedAt), job.CodeVersion, formatCanary(job)}
 	},
 	fetchPage: func(ctx context.Context, builds api.Builds, request api.BuildListRequest) ([]api.JobInfo, string, error) {
 		list, err := builds.ListJobs(ctx, request)
@@ -52,7 +54,7 @@ func newJobCommand() *cobra.Command {
 			return callAndPrint(command, extractRealm(arguments[0]), (*client.Client).RebuildJob, api.JobRequest{Name: arguments[0]}, writeFields)
 		},
 	}
-	return newGroupCommand("job", "Define the jobs that build partitions", newJobApplyCommand(), jobListing.newCommand(), show, rebuild, newJobDeleteCommand())
+	return newGroupCommand("job", "Define the jobs that build partitions", newJobApplyCommand(), jobListing.newCommand(), show, rebuild, newJobRollbackCommand(), newJobDeleteCommand())
 }
 
 func newJobApplyCommand() *cobra.Command {
@@ -61,10 +63,13 @@ func newJobApplyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "apply FILE... | DIRECTORY",
 		Short:   "Create or replace the jobs in YAML files, or in a directory with their code, atomically; - is standard input",
-		Example: "  realmlog job apply jobs.yaml\n  realmlog job apply forecast/    # has jobs.yaml and the code",
+		Example: "  realmlog job apply jobs.yaml\n  realmlog job apply forecast/    # has jobs.yaml and the code\n  realmlog job apply forecast/ --canary site-01,site-02",
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if paths = append(paths, arguments...); len(paths) == 0 {
 				return newUsageError(command, "expected a job FILE")
+			}
+			if command.Flags().Changed("canary") && len(request.CanaryRealms) == 0 {
+				return newUsageError(command, "--canary is empty")
 			}
 			for _, path := range paths {
 				path, code, err := readJobDirectory(path)
@@ -91,6 +96,7 @@ func newJobApplyCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringArrayVarP(&paths, "file", "f", nil, "job `file`, the same as an argument")
+	command.Flags().StringSliceVar(&request.CanaryRealms, "canary", nil, "give the jobs only to the realms that match these `patterns`; the others keep their definitions")
 	command.Flags().BoolVar(&request.DryRun, "dry-run", false, "check the jobs and store nothing")
 	return command
 }
@@ -138,5 +144,32 @@ func newJobDeleteCommand() *cobra.Command {
 	}
 	command.Flags().BoolVar(&dryRun, "dry-run", false, "show the job and delete nothing")
 	addConfirmationFlag(command)
+	return command
+}
+
+// formatCanary describes job if it is a canary, and otherwise its canary.
+func formatCanary(job api.JobInfo) string {
+	if job.Canary != nil {
+		job.CodeVersion, job.CanaryRealms = job.Canary.CodeVersion, job.Canary.Realms
+	}
+	if len(job.CanaryRealms) == 0 {
+		return ""
+	}
+	return job.CodeVersion + " at " + strings.Join(job.CanaryRealms, ",")
+}
+
+func newJobRollbackCommand() *cobra.Command {
+	var request api.RollBackJobRequest
+	command := &cobra.Command{
+		Use:   "rollback NAME",
+		Short: "End a job's canary, or else restore its previous definition in all realms",
+		Args:  requireArgument("NAME"),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			request.Name, request.ID = arguments[0], cmp.Or(request.ID, api.NewID())
+			return suggestRetryWithID(callAndPrint(command, extractRealm(request.Name), (*client.Client).RollBackJob, request, writeFields), request.ID)
+		},
+	}
+	command.Flags().StringVar(&request.ID, "id", "", "ID that makes the command repeatable (default: a new UUIDv7)")
+	command.Flags().BoolVar(&request.DryRun, "dry-run", false, "show the definition that would be restored, and change nothing")
 	return command
 }

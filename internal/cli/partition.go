@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"io"
 
 	"github.com/spf13/cobra"
 
@@ -35,7 +36,7 @@ func newPartitionCommand() *cobra.Command {
 	var lastGood bool
 	cat := &cobra.Command{
 		Use:   "cat REALM/PATH",
-		Short: "Print a partition's output",
+		Short: "Print a partition's output, or a tar archive of a directory",
 		Args:  requireArgument("REALM/PATH"),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return printOutput(command, api.PartitionRequest{Partition: arguments[0], LastGood: lastGood})
@@ -46,8 +47,7 @@ func newPartitionCommand() *cobra.Command {
 }
 
 func printOutput(command *cobra.Command, request api.PartitionRequest) error {
-	partition := request.Partition
-	return withClient(command, extractRealm(partition), func(ctx context.Context, builds *client.Client) error {
+	return withClient(command, extractRealm(request.Partition), func(ctx context.Context, builds *client.Client) error {
 		output, err := builds.GetOutput(ctx, request)
 		if err == nil && output.Outdated != "" {
 			command.PrintErrf("warning: this output of run %s is outdated; the partition is %s\n", output.RunID, output.Outdated)
@@ -57,10 +57,13 @@ func printOutput(command *cobra.Command, request api.PartitionRequest) error {
 			return err
 		case isJSONOutput(command):
 			return printJSON(command, output)
-		case output.URI != "":
-			return fmt.Errorf("the output of partition %q is not in the store but at %q", partition, output.URI)
 		}
-		_, err = command.OutOrStdout().Write(output.Data)
+		content, err := builds.OpenOutput(ctx, output)
+		if err != nil {
+			return err
+		}
+		defer content.Close()
+		_, err = io.Copy(command.OutOrStdout(), content)
 		return err
 	})
 }

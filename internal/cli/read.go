@@ -49,7 +49,7 @@ func newReadCommand() *cobra.Command {
 
 // findMirror returns the status of the mirror of realm, or nil if there is none or the user may not see it.
 func findMirror(ctx context.Context, store api.Store, realm string) *api.MirrorStatus {
-	status, _ := store.Status(ctx)
+	status, _ := api.ReadStatus(ctx, store, api.StatusRequest{Realms: []string{realm}, Health: api.HealthOmitted})
 	for _, mirror := range status.Mirrors {
 		if mirror.Realm == realm {
 			return &mirror

@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"iter"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/client"
+	"github.com/kolvana/realmlog/internal/log/history"
 )
 
 func newReplayCommand() *cobra.Command {
@@ -21,6 +23,7 @@ func newReplayCommand() *cobra.Command {
 		request      api.ReadEventsRequest
 		consumerName string
 		group        groupReplay
+		progress     api.Progress
 		tableFormat  string
 	)
 	command := &cobra.Command{
@@ -32,6 +35,9 @@ func newReplayCommand() *cobra.Command {
   realmlog replay --stream-prefix 'site-*/inventory/' --format parquet > inventory.parquet`,
 		Args: rejectArguments,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if progress.IsStated() && !command.Flags().Changed("consumer") && !command.Flags().Changed("group") {
+				return errors.New("--processed and --no-results need --consumer or --group; resume another replay with --token")
+			}
 			if err := printer.openTable(tableFormat); err != nil {
 				return err
 			}
@@ -42,19 +48,23 @@ func newReplayCommand() *cobra.Command {
 			err := withClient(command, request.Realm, func(ctx context.Context, store *client.Client) error {
 				isConnected = true
 				if command.Flags().Changed("group") {
-					return group.printEvents(ctx, &printer, store, request)
+					return group.printEvents(ctx, &printer, store, request, progress)
 				}
 				if !command.Flags().Changed("consumer") {
-					return printer.printReplay(explainEmptyReplay(ctx, store, request), func(api.Event) error { return nil })
+					return printer.printResumableReplay(explainEmptyReplay(ctx, store, request))
 				}
 				if err := checkOrigins(ctx, store, request, request.Filter.Origins); err != nil {
 					return err
 				}
-				consumer, err := client.OpenConsumer(ctx, store, consumerName, request)
+				consumer, err := client.ResumeConsumer(ctx, store, consumerName, request, progress)
 				if err != nil {
 					return err
 				}
-				return cmp.Or(printer.printConsumer(ctx, consumer.ReadPages(ctx), consumer.Acknowledge), consumer.Close())
+				err = cmp.Or(printer.printConsumer(ctx, consumer.ReadPages(ctx), consumer.Acknowledge), consumer.Close())
+				if processed := consumer.Processed(); processed != "" {
+					fmt.Fprintf(command.ErrOrStderr(), "the events of this consumer end at --processed %s\n", processed)
+				}
+				return err
 			})
 			if !isConnected && printer.table != nil {
 				return printer.table.Finish(err)
@@ -65,19 +75,26 @@ func newReplayCommand() *cobra.Command {
 	printer.addFlags(command)
 	flags := command.Flags()
 	flags.StringVar(&request.Realm, "realm", "", "origin realm, replayed by position (default: all, in the merged order)")
-	flags.Uint64Var((*uint64)(&request.After), "after", 0, "start after this `cursor`")
-	flags.StringVar((*string)(&request.Token), "token", "", "start after the page with this resume `token`")
+	flags.Uint64Var((*uint64)(&request.After), "after", 0, "start after this `cursor`; to resume a replay, prefer --token, which also detects another init")
+	flags.StringVar((*string)(&request.Token), "token", "", "resume with the `token` that the last replay with this filter has printed")
 	flags.StringVar(&request.Filter.StreamPrefix, "stream-prefix", "", "only streams with this prefix, which includes the realm or a pattern, as in site-*/inventory/")
 	flags.StringArrayVar(&request.Filter.Origins, "origin", nil, "only events of this `realm` or pattern; repeatable")
 	flags.StringArrayVar(&request.Filter.Types, "type", nil, "only events of this `type`; repeatable")
+	flags.BoolVar(&request.Priority, "priority", false, "only priority streams, including their events that are ahead of a backlog; resume with --token")
 	flags.Func("since", "only events committed at or after this `time`: RFC 3339, a UTC date, or an age such as 2h", newTimeParser(&request.Filter.Since))
 	flags.Func("until", "only events committed before this `time`", newTimeParser(&request.Filter.Until))
 	flags.StringVar(&consumerName, "consumer", "", "resume from, and save, the cursor with this `name`")
+	flags.StringVar((*string)(&progress.Processed), "processed", "", "`token` of the last events that a consumer or group member has processed; fails with the lost range, if any")
+	flags.BoolVar(&progress.HasNoResults, "no-results", false, "state that a consumer or group member keeps nothing from earlier runs; a consumer then starts again")
 	flags.StringVar(&tableFormat, "format", "", "write a table to standard output: parquet, or arrow for an IPC stream")
 	command.MarkFlagsMutuallyExclusive("consumer", "format")
 	command.MarkFlagsMutuallyExclusive("consumer", "backward")
 	command.MarkFlagsMutuallyExclusive("follow", "until")
 	group.addFlags(command)
+	// A page of a priority replay has neither cursors nor a token for a part of it.
+	for _, other := range []string{"consumer", "group", "limit"} {
+		command.MarkFlagsMutuallyExclusive("priority", other)
+	}
 	return command
 }
 
@@ -169,6 +186,38 @@ func (p *eventPrinter) printConsumer(ctx context.Context, pages iter.Seq2[api.Ev
 		return printErr
 	}
 	return cmp.Or(printErr, pipeErr)
+}
+
+// printResumableReplay is printReplay, followed on standard error by the token that resumes after the last printed event.
+// That includes a replay whose cursors a new merged order has made invalid.
+func (p *eventPrinter) printResumableReplay(pages iter.Seq2[api.EventPage, error]) error {
+	var token api.Token
+	var unverifiedOrigins []string
+	isResumable := false
+	err := p.printReplay(func(yield func(api.EventPage, error) bool) {
+		for page, err := range pages {
+			if remaining := p.limit - p.printedCount; p.limit > 0 && uint64(len(page.Events)) > remaining && token != "" {
+				page = history.TruncatePage(page, token, int(remaining))
+			}
+			if err == nil {
+				token = page.Token
+				unverifiedOrigins = page.UnverifiedOrigins
+			} else if refusal := api.AsError(err, api.CodeInternal); refusal.Code == api.CodeFailedPrecondition {
+				isResumable = refusal.Lost == nil && p.table == nil
+			}
+			if !yield(page, err) {
+				return
+			}
+		}
+	}, func(api.Event) error { return nil })
+	if err != nil && !isResumable || token == "" {
+		return err
+	}
+	if len(unverifiedOrigins) > 0 {
+		fmt.Fprintf(p.command.ErrOrStderr(), "the mirrors of %s have not reached the start of this replay, so it has none of their events yet\n", strings.Join(unverifiedOrigins, ", "))
+	}
+	fmt.Fprintf(p.command.ErrOrStderr(), "resume with --token %s\n", token)
+	return err
 }
 
 // printReplay calls acknowledge with the last event of each page, once that is written.

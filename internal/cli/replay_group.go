@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -39,8 +40,11 @@ func (g *groupReplay) addFlags(command *cobra.Command) {
 	}
 }
 
-func (g *groupReplay) printEvents(ctx context.Context, printer *eventPrinter, store api.Store, request api.ReadEventsRequest) error {
-	options := client.GroupOptions{GroupSettings: g.settings, History: request.History, Wait: request.Wait, Limit: request.Limit, ReuseBuffers: request.ReuseBuffers}
+func (g *groupReplay) printEvents(ctx context.Context, printer *eventPrinter, store api.Store, request api.ReadEventsRequest, progress api.Progress) error {
+	options := client.GroupOptions{
+		GroupSettings: g.settings, Progress: progress, History: request.History,
+		Wait: request.Wait, Limit: request.Limit, ReuseBuffers: request.ReuseBuffers,
+	}
 	options.StreamPrefix, options.Origins, options.Types, options.Since = request.Filter.StreamPrefix, request.Filter.Origins, request.Filter.Types, request.Filter.Since
 	if request.Realm != "" {
 		options.Origins = []string{request.Realm}
@@ -56,5 +60,7 @@ func (g *groupReplay) printEvents(ctx context.Context, printer *eventPrinter, st
 	pages := func(yield func(api.EventPage, error) bool) {
 		member.ReadPages(ctx)(func(page client.GroupPage, err error) bool { return yield(api.EventPage{Events: page.Events}, err) })
 	}
-	return cmp.Or(printer.printConsumer(ctx, pages, member.Acknowledge), member.Close())
+	err = cmp.Or(printer.printConsumer(ctx, pages, member.Acknowledge), member.Close())
+	fmt.Fprintf(printer.command.ErrOrStderr(), "the events of this member end at --processed %s\n", member.Processed())
+	return err
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,11 +16,14 @@ import (
 	"github.com/kolvana/realmlog/client"
 	"github.com/kolvana/realmlog/internal/auth/login"
 	"github.com/kolvana/realmlog/internal/base/notify"
+	"github.com/kolvana/realmlog/internal/consensus/realmclock"
 	"github.com/kolvana/realmlog/internal/format"
+	"github.com/kolvana/realmlog/internal/store"
 )
 
 const (
-	restoreWarning = "later events are lost, even acknowledged ones, and their versions will be used again"
+	restoreWarning     = "later events are lost, even acknowledged ones, and their versions will be used again"
+	bareVersionsAdvice = "restart the clients that use versions without a history, then run `realmlog restore accept-bare-versions`"
 	// maxRestoreStall is how long a copy from a mirror is retried without progress.
 	maxRestoreStall       = 15 * time.Minute
 	restoreRetryDelay     = 2 * time.Second
@@ -31,8 +35,8 @@ func newRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restore {FILE | --from-mirror ENDPOINTS | --from-archive URL}",
 		Short: "Found a realm again, from a backup, from another realm's mirror of it or from the archive",
-		Long: "Restore replaces `realmlog init` for a realm whose nodes are all running and empty. It adds the events\n" +
-			"of the longest mirror that a linked realm offers, and starts a new incarnation after them;\n" + restoreWarning + ".",
+		Long: "Restore replaces `realmlog init` for a realm whose nodes are all running and empty. It takes the longest copy\n" +
+			"of every log from the source, the archive and the linked realms, and starts a new incarnation after them;\n" + restoreWarning + ".",
 		Example: "  realmlog restore --endpoint 10.0.1.11:7401 --from-mirror hq-1:7401\n" +
 			"  realmlog restore --endpoint 10.0.1.11:7401 site-01.backup --dry-run",
 		Args: allowArgument,
@@ -54,6 +58,8 @@ func newRestoreCommand() *cobra.Command {
 	command.Flags().StringVar(&restore.archiveHistory, "history", api.CurrentHistory.String(), "`ID` of the history of headquarters, if the archive has several")
 	command.Flags().String("mirror-cert", "", "an admin's client certificate `file` for the realm of --from-mirror (default: the same login)")
 	command.Flags().StringSliceVar(&restore.ignoredCopies, "ignore-copies", nil, "comma-separated `patterns` of realms whose mirrors are neither awaited nor used; '*' restores only the source")
+	command.Flags().BoolVar(&restore.ignoresArchive, "ignore-archive", false, "do not complete the source from the archive of the nodes, for example because that is lost")
+	command.Flags().BoolVar(&restore.acceptsClock, "accept-clock", false, "trust the clocks of the nodes although other realms contradict them")
 	command.Flags().BoolVar(&restore.isDryRun, "dry-run", false, "check the source and the nodes, show what would be restored, and change nothing")
 	addConfirmationFlag(command)
 	return command
@@ -61,9 +67,9 @@ func newRestoreCommand() *cobra.Command {
 
 // restoration is one run of the restore command.
 type restoration struct {
-	mirrorEndpoints, ignoredCopies []string
-	archiveURL, archiveHistory     string
-	isDryRun                       bool
+	mirrorEndpoints, ignoredCopies         []string
+	archiveURL, archiveHistory             string
+	isDryRun, ignoresArchive, acceptsClock bool
 
 	command *cobra.Command
 	target  *client.Client
@@ -97,7 +103,12 @@ func (r *restoration) restoreRealm(ctx context.Context, backupPath string) error
 		api.Incarnation
 		DryRun bool `json:"dry_run"`
 	}{incarnation, r.isDryRun}
-	return printResult(r.command, result, func(output io.Writer) { fmt.Fprintln(output, verb, describeRestore(incarnation)) })
+	return printResult(r.command, result, func(output io.Writer) {
+		fmt.Fprintln(output, verb, describeRestore(incarnation))
+		if !r.isDryRun {
+			fmt.Fprintln(output, bareVersionsAdvice)
+		}
+	})
 }
 
 func (r *restoration) restoreFromFile(ctx context.Context, realm, path string) (api.Incarnation, error) {
@@ -119,13 +130,13 @@ func (r *restoration) restoreFromFile(ctx context.Context, realm, path string) (
 		defer file.Close()
 		return r.uploadBackup(ctx, request, file)
 	}
-	return r.confirmAndRestore(ctx, api.Incarnation{Realm: realm, ParentPosition: summary.Position, ParentTime: summary.Time}, uploadFile)
+	return r.confirmAndRestore(uploadFile)
 }
 
-func (r *restoration) confirmAndRestore(ctx context.Context, source api.Incarnation, upload func(api.RestoreRequest) (api.Incarnation, error)) (api.Incarnation, error) {
+func (r *restoration) confirmAndRestore(upload func(api.RestoreRequest) (api.Incarnation, error)) (api.Incarnation, error) {
 	// A plan waits for the realms that do not answer, and so does the restore.
 	if isConfirmed, _ := r.command.Flags().GetBool("yes"); r.isDryRun || !isConfirmed {
-		planned, err := r.planRestore(ctx, source, upload)
+		planned, err := upload(api.RestoreRequest{DryRun: true})
 		if err != nil || r.isDryRun {
 			return planned, err
 		}
@@ -136,19 +147,13 @@ func (r *restoration) confirmAndRestore(ctx context.Context, source api.Incarnat
 	return upload(api.RestoreRequest{})
 }
 
-// planRestore calls upload for a dry run. Nodes of format version 1 have none, and would restore source as it is.
-func (r *restoration) planRestore(ctx context.Context, source api.Incarnation, upload func(api.RestoreRequest) (api.Incarnation, error)) (api.Incarnation, error) {
-	status, err := r.target.Status(ctx)
-	if err != nil || status.MaxFormatVersion < int(format.V2) {
-		return source, err
-	}
-	return upload(api.RestoreRequest{DryRun: true})
-}
-
 func (r *restoration) uploadBackup(ctx context.Context, request api.RestoreRequest, input io.Reader) (api.Incarnation, error) {
 	reader := newProgressReader(r.command, "sent", input)
 	defer reader.progress.clear()
-	request.IgnoreCopies = r.ignoredCopies
+	request.IgnoreCopies, request.IgnoreArchive, request.AcceptClock = r.ignoredCopies, r.ignoresArchive, r.acceptsClock
+	if err := request.ArchiveHistory.UnmarshalText([]byte(r.archiveHistory)); err != nil {
+		return api.Incarnation{}, fmt.Errorf("--history %q must be 16 hexadecimal digits or %s", r.archiveHistory, api.CurrentHistory)
+	}
 	return r.target.Restore(ctx, request, reader)
 }
 
@@ -169,7 +174,7 @@ func (r *restoration) restoreFromMirror(ctx context.Context, state api.RestoreTa
 	if err != nil {
 		return fence, err
 	}
-	planned, err := r.planMirrorRestore(ctx, source, fence)
+	planned, err := r.planMirrorRestore(ctx, source, fence, state)
 	if err != nil || r.isDryRun {
 		return planned, err
 	}
@@ -177,19 +182,48 @@ func (r *restoration) restoreFromMirror(ctx context.Context, state api.RestoreTa
 }
 
 // planMirrorRestore compares the mirror of source, which ends where fence says, with those of the other realms.
-func (r *restoration) planMirrorRestore(ctx context.Context, source *client.Client, fence api.Incarnation) (api.Incarnation, error) {
+func (r *restoration) planMirrorRestore(ctx context.Context, source *client.Client, fence api.Incarnation, state api.RestoreTarget) (api.Incarnation, error) {
 	status, err := source.Status(ctx)
+	if err == nil {
+		err = cmp.Or(r.checkSourceMirrors(status, state), r.checkSourceClock(ctx, status))
+	}
 	if err != nil {
 		return fence, err
 	}
 	r.ignoredCopies = append(r.ignoredCopies, status.Realm)
-	return r.planRestore(ctx, fence, func(request api.RestoreRequest) (api.Incarnation, error) {
-		return r.uploadMirror(ctx, source, api.BackupRequest{Realm: fence.Realm, After: fence.ParentPosition}, request)
-	})
+	selection := api.BackupRequest{Realm: fence.Realm, After: fence.ParentPosition, WithMirrors: true}
+	return r.uploadMirror(ctx, source, selection, api.RestoreRequest{DryRun: true})
+}
+
+// checkSourceMirrors refuses a standby that has mirrors of other realms, and a release that cannot send them.
+func (r *restoration) checkSourceMirrors(source api.Status, state api.RestoreTarget) error {
+	if !state.IsRoot || source.MaxFormatVersion >= int(format.V3) {
+		return nil
+	}
+	for _, mirror := range source.Mirrors {
+		if mirror.Realm != state.Realm && mirror.Position > 0 && !api.MatchRealm(r.ignoredCopies, mirror.Realm) {
+			return fmt.Errorf("realm %s has %s up to position %d, but its release cannot send that; upgrade it, or pass --ignore-copies %[2]s to restore without it",
+				source.Realm, mirror.Realm, mirror.Position)
+		}
+	}
+	return nil
+}
+
+// checkSourceClock lets the realm of --from-mirror confirm the clocks of the nodes, because a link to it would prevent the fence.
+func (r *restoration) checkSourceClock(ctx context.Context, source api.Status) error {
+	target, err := r.target.Status(ctx)
+	if err != nil || r.acceptsClock || source.Clock.Time.IsZero() || target.Clock.Time.IsZero() {
+		return err
+	}
+	if offset := source.Clock.Time.Sub(target.Clock.Time); realmclock.IsContradiction(offset) {
+		return store.NewClockError(source.Realm, offset)
+	}
+	r.acceptsClock = true
+	return nil
 }
 
 func (r *restoration) runMirrorRestore(ctx context.Context, source api.Maintenance, planned api.Incarnation, staged api.Position) (api.Incarnation, error) {
-	selection := api.BackupRequest{Realm: planned.Realm, After: staged}
+	selection := api.BackupRequest{Realm: planned.Realm, After: staged, WithMirrors: true}
 	// A fence would conflict with a longer copy.
 	if planned.UsesArchive || slices.ContainsFunc(planned.Copies, func(found api.LogCopy) bool { return found.State == api.CopyUsed || found.State == api.CopyUnavailable }) {
 		if err := requireConfirmation(r.command, "restore "+describeRestore(planned)); err != nil {

@@ -6,18 +6,43 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/store/restoreplan"
 )
 
-// describeRestore returns the restored position, and a line for each mirror that the operator should know about.
+// maxDescribedLogs keeps the plan of a large fleet on one screen.
+const maxDescribedLogs = 50
+
+// describeLogs returns a line for each of logs.
+func describeLogs(logs []api.RestoredLog, describeLog func(api.RestoredLog) string) (lines []string) {
+	for _, log := range logs[:min(len(logs), maxDescribedLogs)] {
+		lines = append(lines, describeLog(log))
+	}
+	if len(logs) > maxDescribedLogs {
+		lines = append(lines, fmt.Sprintf("  and %d further logs, which --json lists", len(logs)-maxDescribedLogs))
+	}
+	return lines
+}
+
+func describeRestoredLog(log api.RestoredLog) string {
+	return fmt.Sprintf("  %s up to position %d, from %s", log.Name, log.Position, log.Source)
+}
+
+func describeOmittedLog(log api.RestoredLog) string {
+	return fmt.Sprintf("NOT restored: the copy of %s %s in %s", log.Name, restoreplan.DescribeEnd(log), log.Source)
+}
+
+// describeRestore returns the restored position, the plan, and a line for each mirror that the operator should know about.
 func describeRestore(incarnation api.Incarnation) string {
 	position := fmt.Sprint(incarnation.ParentPosition)
 	if !incarnation.ParentTime.IsZero() {
 		position += " (" + incarnation.ParentTime.Format(time.RFC3339) + ")"
 	}
 	lines := []string{fmt.Sprintf("realm %s to position %s; %s", incarnation.Realm, position, restoreWarning)}
-	if incarnation.UsesArchive {
-		lines = append(lines, "the mirrors and the merged order come from the latest restore point in the archive; sites resend later events")
+	lines = append(lines, describeLogs(incarnation.Logs, describeRestoredLog)...)
+	if len(incarnation.Logs) > 1 {
+		lines = append(lines, "sites resend later events")
 	}
+	lines = append(lines, describeLogs(incarnation.Omitted, describeOmittedLog)...)
 	var unanswered []string
 	for _, found := range incarnation.Copies {
 		switch found.State {

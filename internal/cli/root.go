@@ -52,12 +52,14 @@ func newRootCommand() *cobra.Command {
 	})
 	root.PersistentFlags().Bool("json", false, "print JSON")
 	addClientFlags(root.PersistentFlags())
-	addHelpSection(root, "Events:", newAppendCommand(), newReadCommand(), newReplayCommand(), newConsumerGroupCommand(), newStreamsCommand())
+	addHelpSection(root, "Events:", newAppendCommand(), newReadCommand(), newReplayCommand(), newConsumerGroupCommand(), newStreamsCommand(), newLatestCommand())
 	addHelpSection(root, "Builds:", newJobCommand(), newWantCommand(), newRunCommand(), newPartitionCommand(),
-		newTaintCommand(), newBackfillCommand(), newWorkerCommand())
-	addHelpSection(root, "Realms:", rejectClientFlags(newServeCommand()), newInitCommand(), newStatusCommand(), newMemberCommand(),
-		newVerifyCommand(), newBackupCommand(), newRestoreCommand(), newForkCommand(), newRetireCommand(), newDiscardedCommand())
-	addHelpSection(root, "Security:", rejectClientFlags(newCertCommand()), rejectClientFlags(newUserCommand()))
+		newTaintCommand(), newBackfillCommand(), newOperationCommand(), newWorkerCommand())
+	restore := newRestoreCommand()
+	restore.AddCommand(newAcceptBareVersionsCommand())
+	addHelpSection(root, "Realms:", rejectClientFlags(newServeCommand()), newInitCommand(), newAdoptCommand(), newStatusCommand(), newMemberCommand(),
+		newVerifyCommand(), newBackupCommand(), restore, newRecoverCommand(), newPromoteCommand(), newForkCommand(), newArchiveCommand(), newRetireCommand(), newLinkCommand(), newDiscardedCommand())
+	addHelpSection(root, "Security:", newSiteCommand(), rejectClientFlags(newJoinCommand()), newCertCommand(), newUserCommand(), newAuditCommand())
 	addHelpSection(root, "Development:", rejectClientFlags(newDevCommand()), newGreenhouseCommand(), newBenchCommand())
 	root.AddCommand(newVersionCommand())
 	return root

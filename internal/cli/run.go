@@ -22,7 +22,7 @@ var runListing = listing[api.Run]{
 	filters: []string{"state", "job", "partition-prefix"},
 	columns: []any{"ID", "PARTITION", "STATE", "ATTEMPT", "WORKER", "SCHEDULED", "REASON"},
 	formatRow: func(run api.Run) []any {
-		return []any{run.ID, run.Partition, run.State, run.Attempt, run.Worker, formatTime(run.ScheduledAt), run.Reason}
+		return []any{run.ID, run.Partition, formatState(run.State, run.PendingDelivery), run.Attempt, run.Worker, formatTime(run.ScheduledAt), run.Reason}
 	},
 	fetchPage: func(ctx context.Context, builds api.Builds, request api.BuildListRequest) ([]api.Run, string, error) {
 		list, err := builds.ListRuns(ctx, request)

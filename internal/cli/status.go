@@ -14,7 +14,6 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/client"
-	"github.com/kolvana/realmlog/internal/format"
 )
 
 const nodeStatusTimeout = 3 * time.Second
@@ -110,7 +109,7 @@ func fetchNodeStatus(command *cobra.Command, realm string, member api.Member) (a
 
 // fetchMemberStatus fails if node is not the member name of realm, as when another node has taken over its address.
 func fetchMemberStatus(ctx context.Context, node *client.Client, realm, name string) (api.Status, error) {
-	status, err := node.Status(ctx)
+	status, err := node.ReadStatus(ctx, api.StatusRequest{Brief: true})
 	if err == nil && (status.Realm != realm || status.Node != name) {
 		return api.Status{}, fmt.Errorf("node %q of realm %q answers at the address of node %q of realm %q", status.Node, status.Realm, name, realm)
 	}
@@ -120,13 +119,11 @@ func fetchMemberStatus(ctx context.Context, node *client.Client, realm, name str
 func summarizeNode(member api.Member, status api.Status) nodeStatus {
 	node := nodeStatus{
 		Member: member, State: status.State, Ready: status.Ready, Term: status.Term, DiscardedAppends: status.DiscardedAppends,
+		FormatVersion: status.FormatVersion, MaxFormatVersion: status.MaxFormatVersion,
 		Position: status.Position, Release: status.Release, Detail: cmp.Or(status.Detail, status.Clock.DescribeProblems()),
 	}
 	node.Storage = status.Storage
 	node.Storage.Logs = nil
-	if status.State != stateUnreachable {
-		node.FormatVersion, node.MaxFormatVersion = max(status.FormatVersion, int(format.V1)), max(status.MaxFormatVersion, int(format.V1))
-	}
 	return node
 }
 
@@ -159,6 +156,7 @@ func (s realmStatus) writeTables(output io.Writer) {
 		}
 	}
 	s.writeDiscardedAppends(output)
+	s.writeFailover(output)
 	writeHealth(output, s.Mirrors)
 	s.writePlacement(output)
 	writeLinks(output, s.Links)
@@ -191,9 +189,6 @@ func (s realmStatus) writeLinkAlarms(output io.Writer) {
 		if link.RejectsHistory {
 			fmt.Fprintf(output, "FORK: %[1]s rejects this history of %[2]s; see `realmlog status` at %[1]s, and run `realmlog fork resolve %[2]s` there\n", link.Realm, s.Realm)
 		}
-		if link.ExceedsExports {
-			fmt.Fprintf(output, "EXPORTS: %s gets the whole log of %s until all nodes of both realms are upgraded\n", link.Realm, s.Realm)
-		}
 	}
 }
 
@@ -207,6 +202,9 @@ func writeMirrors(output io.Writer, mirrors []api.MirrorStatus, links []api.Link
 		writeRow(output, mirror.Realm, formatLastContact(mirror.LastContact), mirror.Position, backlog, int64(mirror.EventsPerSecond), drainTime, mirror.Fork)
 	}
 	for _, mirror := range mirrors {
+		if mirror.PriorityPosition > 0 {
+			fmt.Fprintf(output, "the priority streams of %s are readable up to position %d; its other streams and the merged order are behind\n", mirror.Realm, mirror.PriorityPosition)
+		}
 		if mirror.Filtered {
 			fmt.Fprintf(output, "the mirror of %s has only the streams that are exported to this realm\n", mirror.Realm)
 		}
@@ -215,14 +213,10 @@ func writeMirrors(output io.Writer, mirrors []api.MirrorStatus, links []api.Link
 
 // formatMirrorBacklog gives at most a lower bound for an origin that is cut off, because it may still be appending.
 func formatMirrorBacklog(mirror api.MirrorStatus, links []api.LinkStatus) (backlog, drainTime string) {
-	knownCount := uint64(max(mirror.SourcePosition, mirror.Position) - mirror.Position)
-	var drainSeconds *float64
-	if mirror.EventsPerSecond >= 1 {
-		drainSeconds = new(float64(knownCount) / mirror.EventsPerSecond)
-	}
+	knownCount := mirror.CountBacklog()
 	switch {
 	case isOriginConnected(mirror, links):
-		return fmt.Sprint(knownCount), formatDrainTime(knownCount, drainSeconds)
+		return fmt.Sprint(knownCount), formatDrainTime(knownCount, mirror.EstimateDrainSeconds())
 	case mirror.Retired:
 		return "retired", ""
 	case knownCount > 0:

@@ -24,6 +24,7 @@ func (s realmStatus) writeStorage(output io.Writer) {
 	for _, log := range s.Storage.Logs {
 		writeRow(output, log.Name, log.FirstLocalPosition, log.ArchivedPosition)
 	}
+	writeGaps(output, s.Storage.Gaps)
 	for _, node := range s.Nodes {
 		if node.Storage.ArchiveError != "" {
 			fmt.Fprintf(output, "ALARM: %s cannot write to the archive: %s\n", node.Name, node.Storage.ArchiveError)

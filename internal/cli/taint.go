@@ -10,9 +10,11 @@ import (
 )
 
 var taintResource = resource[api.Taint]{
-	noun:          "taint",
-	get:           (*client.Client).GetTaint,
-	describeState: func(taint api.Taint) (string, bool) { return string(taint.State), taint.State == api.TaintApplied },
+	noun: "taint",
+	get:  (*client.Client).GetTaint,
+	describeState: func(taint api.Taint) (string, bool) {
+		return string(taint.State) + formatProgress(taint.Progress), taint.State == api.TaintApplied
+	},
 }
 
 var taintListing = listing[api.Taint]{

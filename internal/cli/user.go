@@ -23,17 +23,30 @@ const maxPasswordInputBytes = 1 << 10
 // userFlags are the flags of the `realmlog user` commands.
 type userFlags struct {
 	path, tokenPath             string
-	grants                      []string
+	realms, grants              []string
 	readsPassword, replacesUser bool
 }
 
 func newUserCommand() *cobra.Command {
 	var u userFlags
-	command := newGroupCommand("user", "Edit a users file", u.newAddCommand(), u.newRemoveCommand(), &cobra.Command{
+	command := newGroupCommand("user", "Manage the users of the fleet, or edit a users file", u.newAddCommand(), u.newRemoveCommand(), u.newListCommand())
+	command.Long = "With --realms, --endpoint or --via, these commands are sent to headquarters. With --file, they use that users file.\n" +
+		"Without either, add edits users.yaml; so do remove and list if that file has the user or exists."
+	command.PersistentFlags().StringVar(&u.path, "file", "users.yaml", "the users `file`")
+	return command
+}
+
+func (u *userFlags) newListCommand() *cobra.Command {
+	return &cobra.Command{
 		Use:   "list",
 		Short: "List the users and their grants",
 		Args:  rejectArguments,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if isFleet, err := u.selectsFleet(command, isMissingFile(u.path)); err != nil {
+				return err
+			} else if isFleet {
+				return listFleetUsers(command)
+			}
 			file, err := auth.ReadUsersFile(u.path)
 			if err != nil {
 				return err
@@ -45,22 +58,27 @@ func newUserCommand() *cobra.Command {
 				}
 			})
 		},
-	})
-	command.PersistentFlags().StringVar(&u.path, "file", "users.yaml", "the users `file`")
-	return command
+	}
 }
 
 func (u *userFlags) newAddCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "add NAME",
-		Short:   "Add a user, who logs in with a token, a password or a certificate issued afterwards",
-		Example: "  realmlog user add sensors --grant append:site-01/sensor/ --write-token sensors.token",
-		Args:    requireArgument("NAME"),
+		Use:   "add NAME",
+		Short: "Add a user, who logs in with a token, a password or a certificate issued afterwards",
+		Example: "  realmlog user add support --realms 'site-*' --grant read --write-token support.token --endpoint hq-1:7401\n" +
+			"  realmlog user add sensors --grant append:site-01/sensor/ --write-token sensors.token --file users.yaml",
+		Args: requireArgument("NAME"),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if isFleet, err := u.selectsFleet(command, false); err != nil {
+				return err
+			} else if isFleet {
+				return u.addFleetUser(command, arguments[0])
+			}
 			return u.editFile(command, "added", arguments[0], u.addUser)
 		},
 	}
 	flags := command.Flags()
+	flags.StringSliceVar(&u.realms, "realms", nil, "comma-separated `patterns` of the realms that accept the user, such as hq,site-*")
 	flags.StringArrayVar(&u.grants, "grant", nil, "`ROLE[:STREAM_PREFIX]` with the role read, append, worker or admin; repeatable")
 	flags.StringVar(&u.tokenPath, "write-token", "", "generate a token and write it to this new `file`")
 	flags.BoolVar(&u.readsPassword, "password-stdin", false, "read a password from standard input")
@@ -74,6 +92,13 @@ func (u *userFlags) newRemoveCommand() *cobra.Command {
 		Short: "Remove a user",
 		Args:  requireArgument("NAME"),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			file, err := auth.ReadUsersFile(u.path)
+			isFleetDefault := errors.Is(err, fs.ErrNotExist) || err == nil && file.FindUser(arguments[0]) == nil && isRealmSelected(command)
+			if isFleet, err := u.selectsFleet(command, isFleetDefault); err != nil {
+				return err
+			} else if isFleet {
+				return removeFleetUser(command, arguments[0])
+			}
 			return u.editFile(command, "removed", arguments[0], u.removeUser)
 		},
 	}
@@ -120,15 +145,16 @@ func (u *userFlags) addUser(command *cobra.Command, file *auth.UsersFile, name s
 		}
 	}
 	if u.readsPassword {
-		if err := readPassword(command.InOrStdin(), &user); err != nil {
+		password, err := readPassword(command.InOrStdin())
+		if err == nil {
+			err = user.SetPassword(password)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	if u.tokenPath != "" {
-		if _, err := os.Lstat(u.tokenPath); err == nil {
-			return fmt.Errorf("--write-token %s already exists; name a new file", u.tokenPath)
-		}
-		if err := auth.WriteSecret(u.tokenPath, user.GenerateToken()); err != nil {
+		if err := u.writeToken(user.GenerateToken()); err != nil {
 			return err
 		}
 	}
@@ -136,19 +162,22 @@ func (u *userFlags) addUser(command *cobra.Command, file *auth.UsersFile, name s
 	return nil
 }
 
-func readPassword(input io.Reader, user *auth.User) error {
+func (u *userFlags) writeToken(token string) error {
+	if _, err := os.Lstat(u.tokenPath); err == nil {
+		return fmt.Errorf("--write-token %s already exists; name a new file", u.tokenPath)
+	}
+	return auth.WriteSecret(u.tokenPath, token)
+}
+
+func readPassword(input io.Reader) (string, error) {
 	if isTerminal(input) {
-		return errors.New("--password-stdin needs a pipe or a file, because a terminal would display the password")
+		return "", errors.New("--password-stdin needs a pipe or a file, because a terminal would display the password")
 	}
 	content, err := io.ReadAll(io.LimitReader(input, maxPasswordInputBytes))
 	if err != nil {
-		return err
+		return "", err
 	}
-	password, err := login.ParseSecret("standard input", content)
-	if err != nil {
-		return err
-	}
-	return user.SetPassword(password)
+	return login.ParseSecret("standard input", content)
 }
 
 func (u *userFlags) removeUser(command *cobra.Command, file *auth.UsersFile, name string) error {

@@ -13,9 +13,11 @@ import (
 )
 
 var wantResource = resource[api.Want]{
-	noun:          "want",
-	get:           (*client.Client).GetWant,
-	describeState: func(want api.Want) (string, bool) { return string(want.State), want.State == api.WantSatisfied },
+	noun: "want",
+	get:  (*client.Client).GetWant,
+	describeState: func(want api.Want) (string, bool) {
+		return string(want.State) + formatProgress(want.Progress), want.State == api.WantSatisfied
+	},
 }
 
 var wantListing = listing[api.Want]{
@@ -23,12 +25,22 @@ var wantListing = listing[api.Want]{
 	filters: []string{"state", "source", "partition-prefix"}, hasRequests: true,
 	columns: []any{"ID", "PARTITION", "STATE", "SOURCE", "CREATED"},
 	formatRow: func(want api.Want) []any {
-		return []any{want.Realm + "/" + want.ID, want.Partition, formatState(want.State, want.PendingDelivery), want.Source, formatTime(want.CreatedAt)}
+		return []any{want.Realm + "/" + want.ID, want.Partition, formatWantState(want), want.Source, formatTime(want.CreatedAt)}
 	},
 	fetchPage: func(ctx context.Context, builds api.Builds, request api.BuildListRequest) ([]api.Want, string, error) {
 		list, err := builds.ListWants(ctx, request)
 		return list.Wants, list.Next, err
 	},
+}
+
+func formatWantState(want api.Want) string {
+	switch {
+	case want.Stale:
+		return string(want.State) + " (stale)"
+	case want.Unconfirmed:
+		return string(want.State) + " (unconfirmed)"
+	}
+	return formatState(want.State, want.PendingDelivery)
 }
 
 func formatState[State ~string](state State, isPendingDelivery bool) string {
@@ -49,7 +61,8 @@ func newWantCommand() *cobra.Command {
 
 func newWantCreateCommand() *cobra.Command {
 	var request api.CreateWantRequest
-	command := wantResource.newCreateCommand("Ask for one partition", "  realmlog want create site-01/forecast/2027-01-08 --wait",
+	command := wantResource.newCreateCommand("Ask for one partition, in one realm or in all that match a pattern",
+		"  realmlog want create site-01/forecast/2027-01-08 --wait\n  realmlog want create 'site-*/forecast/2027-01-08'",
 		func(command *cobra.Command, builds api.Builds, id, partition string) (api.Want, error) {
 			request.ID, request.Partition = id, partition
 			return builds.CreateWant(command.Context(), request)
@@ -61,7 +74,7 @@ func newWantCreateCommand() *cobra.Command {
 
 func writeExplanation(output io.Writer, explanation api.WantExplanation) {
 	want := explanation.Want
-	writeRow(output, "want "+want.Realm+"/"+want.ID+" for "+want.Partition+" is "+formatState(want.State, want.PendingDelivery))
+	writeRow(output, "want "+want.Realm+"/"+want.ID+" for "+want.Partition+" is "+formatWantState(want))
 	for _, blocker := range explanation.Blockers {
 		writeRow(output, strings.Repeat("  ", blocker.Depth+1)+blocker.Partition, blocker.Kind, blocker.Message)
 	}

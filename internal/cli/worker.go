@@ -3,16 +3,18 @@ package cli
 import (
 	"cmp"
 	"context"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/client"
+	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/fleet"
 	"github.com/kolvana/realmlog/internal/orchestrator/worker"
 )
@@ -29,7 +31,7 @@ var workerListing = listing[api.Worker]{
 		if item.LiveRunCount != nil {
 			runCount = *item.LiveRunCount
 		}
-		return []any{item.Name, item.Realm, item.State, runCount, item.Slots, strings.Join(item.Labels, ","), formatTime(item.RegisteredAt), item.QuarantineReason}
+		return []any{item.Name, item.Realm, formatState(item.State, item.PendingDelivery), runCount, item.Slots, strings.Join(item.Labels, ","), formatTime(item.RegisteredAt), item.QuarantineReason}
 	},
 	fetchPage: func(ctx context.Context, builds api.Builds, request api.BuildListRequest) ([]api.Worker, string, error) {
 		list, err := builds.ListWorkers(ctx, request)
@@ -50,9 +52,10 @@ func newWorkerCommand() *cobra.Command {
 	flags.StringVar(&config.Name, "name", "", "name that is unique in the realm (default: the host name, with a suffix if another worker has it too)")
 	flags.IntVar(&config.Slots, "slots", runtime.NumCPU(), "count of jobs to run at once")
 	flags.StringSliceVar(&config.Labels, "label", nil, "label that a job can require; repeatable")
-	flags.StringSliceVar(&config.PassEnvironment, "pass-env", nil, "`name` of an environment variable that jobs inherit; repeatable")
+	flags.StringSlice("pass-env", nil, "`name` of a secret environment variable, for the jobs that list it in their secrets; repeatable")
+	flags.StringSliceVar(&config.InheritedVariables, "inherit-env", nil, "`name` of an environment variable without a secret, for every job; repeatable")
 	flags.StringVar(&config.WorkDirectory, "work-dir", "", "`directory` for the files of live runs (default: the temporary directory)")
-	flags.StringVar(&config.OutputDirectory, "output-dir", "", "`directory` that keeps outputs above 16 MiB (default: outputs in --work-dir, else in ~/.local/state/realmlog)")
+	flags.StringVar(&config.OutputDirectory, "output-dir", "", "`directory` with the outputs above 16 MiB from before format version 3 (default: outputs in --work-dir, else in ~/.local/state/realmlog)")
 	flags.StringVar(&config.HTTPEndpoint, "http-endpoint", "", "`URL` at which jobs reach the HTTP API (default: that of a serving node)")
 	flags.String("job-cert", os.Getenv("REALMLOG_JOB_CERT"), "client certificate `file` with which jobs reach the store; its key has the extension .key ($REALMLOG_JOB_CERT)")
 	command.AddCommand(workerListing.newCommand(),
@@ -61,20 +64,56 @@ func newWorkerCommand() *cobra.Command {
 	return command
 }
 
+// roleChangeTimeout bounds the wait for nodes that may be restarting in another role.
+const roleChangeTimeout = 30 * time.Second
+
 func runWorker(command *cobra.Command, config worker.Config) error {
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxWorkerCores))
 	endpoints, err := resolveEndpoints(command, "")
 	if err != nil {
 		return err
 	}
+	for {
+		var first api.Status
+		config.OnStart = func(status api.Status) { first = status }
+		err := runWorkerOnce(command, config, endpoints)
+		if err == nil || first.Realm == "" || !hasChangedRole(command, endpoints, &first, err) {
+			return err
+		}
+		slog.Warn("restarting the worker after a promotion", "cause", err)
+	}
+}
+
+// hasChangedRole reports whether a promotion since the status first has caused failure.
+func hasChangedRole(command *cobra.Command, endpoints []string, first *api.Status, failure error) bool {
+	if code := api.CodeOf(failure); code != api.CodeInvalidArgument && code != api.CodeFailedPrecondition && code != api.CodeUnknownRealm {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(command.Context(), roleChangeTimeout)
+	defer cancel()
+	for {
+		status, err := callWithNewClient(ctx, command, endpoints, func(store *client.Client) (api.Status, error) {
+			return api.ReadStatus(ctx, store, api.StatusRequest{Brief: true})
+		})
+		if err == nil && status.Leader != "" && status.Position > 0 {
+			return status.Realm != first.Realm || len(status.Ancestors) > len(first.Ancestors)
+		}
+		if err != nil && !isRestartError(err) || notify.Sleep(ctx, restartPollInterval) != nil {
+			return false
+		}
+	}
+}
+
+func runWorkerOnce(command *cobra.Command, config worker.Config, endpoints []string) error {
 	// The worker may start before the nodes, so it does not require a connection yet.
 	store, err := newClient(command, client.Config{Endpoints: endpoints})
 	if err != nil {
 		return err
 	}
 	defer store.Close()
+	store.TrustBareVersions() // A worker stops once its realm has another history.
 	config.Store, config.Endpoint = store, strings.Join(endpoints, ",")
-	config.Builds = store
+	config.Builds, config.Chunks = store, store
 	if readLogin(command).CA != "" {
 		config.HTTPScheme = "https"
 	}
@@ -82,12 +121,9 @@ func runWorker(command *cobra.Command, config worker.Config) error {
 	if config.OutputDirectory == "" && config.StateDirectory != "" {
 		config.OutputDirectory = filepath.Join(config.StateDirectory, "outputs")
 	}
-	jobCertificate, _ := command.Flags().GetString("job-cert")
-	loginVariables, err := exportJobLogin(readLogin(command), jobCertificate)
-	if err != nil {
+	if err := configureJobEnvironment(command, &config); err != nil {
 		return err
 	}
-	config.PassEnvironment = slices.Concat(config.PassEnvironment, loginVariables, []string{"REALMLOG_NO_DISCOVERY"})
 	return worker.Run(command.Context(), config)
 }
 

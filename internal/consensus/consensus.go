@@ -82,8 +82,12 @@ type Config struct {
 	// These fields are described in core.Config. Zero selects the default.
 	Formats           format.Range
 	GracePeriod       time.Duration
+	BootstrapTimeout  time.Duration
+	CommitInterval    time.Duration
 	ClockStepDelay    time.Duration
 	HasLinks          bool
+	IsContinued       bool
+	AwaitsBootstrap   bool
 	ReadManifestTime  func(manifest []byte) time.Time
 	CheckpointBytes   int64
 	CheckpointEntries int
@@ -143,7 +147,8 @@ func Load(config Config, random *rand.Rand) (*core.Core, *disk.Disk, error) {
 	}
 	return core.New(core.Config{
 		Formats: config.Formats, Node: config.Node, Members: config.Members, Random: random, Logger: logger,
-		GracePeriod: config.GracePeriod, ClockStepDelay: config.ClockStepDelay, HasLinks: config.HasLinks, ReadManifestTime: config.ReadManifestTime,
+		GracePeriod: config.GracePeriod, BootstrapTimeout: config.BootstrapTimeout, CommitInterval: config.CommitInterval,
+		ClockStepDelay: config.ClockStepDelay, HasLinks: config.HasLinks, IsContinued: config.IsContinued, AwaitsBootstrap: config.AwaitsBootstrap, ReadManifestTime: config.ReadManifestTime,
 		CheckpointBytes: config.CheckpointBytes, CheckpointEntries: config.CheckpointEntries, Memory: config.Memory,
 		AcceptsPeers: config.Network != nil, Deleter: deleter, IsBelowReserve: config.IsBelowReserve, IsInstallIncomplete: isInstallIncomplete,
 	}, stored, machineLost), storage, nil

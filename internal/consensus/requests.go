@@ -14,7 +14,7 @@ import (
 const (
 	// transferTimeout bounds TransferLeadership.
 	transferTimeout = 3 * time.Second
-	// firstElectionTimeout is how long Found waits for the new realm to serve.
+	// firstElectionTimeout is how long Bootstrap waits for the new realm to serve.
 	firstElectionTimeout = 5 * time.Second
 	maxMemberFieldBytes  = 255
 )
@@ -56,6 +56,11 @@ func (n *Node) Bootstrap(ctx context.Context, manifest []byte) error {
 	// The realm is bootstrapped even if it is slow to become ready.
 	_ = n.waitForStatus(ctx, firstElectionTimeout, func(status Status) bool { return status.Confirmed })
 	return nil
+}
+
+// Adopt is core.Core.Adopt. It does not wait for the election, at which a client may close its connection to this node.
+func (n *Node) Adopt(ctx context.Context) error {
+	return n.awaitFuture(ctx, api.CodeOutcomeUnknown, n.core.Adopt)
 }
 
 // AddLearner adds member without a vote. Adding an identical member again succeeds.

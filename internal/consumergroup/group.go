@@ -3,12 +3,10 @@ package consumergroup
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/log/history"
 )
 
@@ -17,11 +15,11 @@ type group struct {
 	store api.Store
 	name  string
 	state state
-	// history is that of the connected realm, and never changes once it is set. lastRecord locates the record with state.version.
+	// history is that of the connected realm, and changes only with a lossless promotion. lastRecord locates the record with state.version.
 	history    api.HistoryID
 	lastRecord history.Point
-	// joinHistory is set by joinGroup; see Member.History.
-	joinHistory api.HistoryID
+	// isRestored is set by joinGroup.
+	isRestored bool
 	// status was received at statusAt, statusDelay after its request.
 	status      api.Status
 	statusAt    time.Time
@@ -67,12 +65,10 @@ func (g *group) refreshStatus(ctx context.Context) error {
 
 func (g *group) loadStatus(ctx context.Context) error {
 	requestedAt := time.Now()
-	status, err := g.store.Status(ctx)
+	status, err := api.ReadStatus(ctx, g.store, api.StatusRequest{Health: api.HealthOmitted})
 	switch {
 	case err != nil:
 		return err
-	case status.Ready && status.FormatVersion < int(format.V2):
-		return api.Errorf(api.CodeFailedPrecondition, "consumer groups need format version %d; upgrade every node of realm %q", format.V2, status.Realm)
 	case status.Clock.Time.IsZero():
 		return api.Errorf(api.CodeUnavailable, "node %s does not have the realm clock yet", status.Node)
 	}
@@ -87,7 +83,7 @@ func (g *group) loadState(ctx context.Context) error {
 	}
 	page, err := g.store.ReadStream(ctx, api.ReadStreamRequest{Stream: g.streamName(), Backward: true, Limit: 1})
 	if api.CodeOf(err) == api.CodeNotFound {
-		page.History, _, err = readOwnHistory(ctx, g.store, g.streamName())
+		page.History, _, err = ReadOwnHistory(ctx, g.store, g.streamName())
 	}
 	if err == nil {
 		err = g.pinHistory(ctx, page.History)
@@ -115,39 +111,20 @@ func (g *group) loadState(ctx context.Context) error {
 	return nil
 }
 
-// pinHistory sets g.history, or returns an error if latest differs from it. A member must not continue in
-// another history even if the group is usable there, because another process may have created it again.
+// pinHistory sets g.history, or returns an error if latest differs from it. A member continues in another history
+// only if that has every earlier event, because another process may have created the group again.
 func (g *group) pinHistory(ctx context.Context, latest api.HistoryID) error {
 	if g.history = cmp.Or(g.history, latest); g.history == latest {
 		return nil
 	}
-	return g.newHistoryError(ctx, g.history, "in which this member joined", "join again")
-}
-
-// checkLastHistory refuses an application that has last read in another history than g.history or before a passed loss, unless lastRead is not specific.
-// The records of the group cannot show that: a second restore keeps none of the history in between, and another member may have reset the group.
-func (g *group) checkLastHistory(ctx context.Context, lastRead api.HistoryID) error {
-	if err := g.checkPassedLosses(lastRead); err != nil || !history.IsSpecific(lastRead) || history.RemoveBranch(lastRead) == g.history {
+	if err := g.loadStatus(ctx); err != nil {
 		return err
 	}
-	return g.newHistoryError(ctx, history.RemoveBranch(lastRead), "in which this application has last read", formatHistoryAdvice(g.history))
-}
-
-// newHistoryError returns the refusal of a member that has read in the history earlier. The message has relation and lastStep.
-func (g *group) newHistoryError(ctx context.Context, earlier api.HistoryID, relation, lastStep string) error {
-	first, err := FindFirstLostPosition(ctx, g.store, g.streamName(), earlier)
-	if err != nil {
-		return err
+	if !g.status.Ancestors.IsWhole(g.history) {
+		return g.newHistoryError(ctx)
 	}
-	advice := "discard what was derived from those"
-	if first == 1 {
-		// The saved tokens may be of a history that this member has never read.
-		advice = fmt.Sprintf("discard all that was derived, run `realmlog group reset %s --to start` if the group still exists", g.name)
-	}
-	refusal := api.Errorf(api.CodeFailedPrecondition, "realm %q has another history than %s, %s group %q, so it may have processed lost events; %s, then %s",
-		g.status.Realm, earlier, relation, g.name, advice, lastStep)
-	refusal.Lost = &api.LostRange{Realm: g.status.Realm, First: first}
-	return refusal
+	g.history = latest
+	return nil
 }
 
 func (g *group) checkExists() error {
@@ -157,17 +134,22 @@ func (g *group) checkExists() error {
 	return nil
 }
 
-// checkUsable refuses a state that precedes a restore of the connected realm. The restore may have
-// removed later records, so the group cannot know whether it has processed lost events. The range assumes a single restore.
+// needsReset reports whether the last record precedes a restore. A promotion needs none: a kept
+// record follows every own event that it covers, and the sites send their events again.
+func (g *group) needsReset() bool {
+	_, isPromoted := g.status.Ancestors.Find(g.lastRecord.History)
+	return g.lastRecord.History != g.history && !isPromoted
+}
+
+// checkUsable refuses a state that precedes a restore of the connected realm, until an operator has chosen where the group continues.
+// It names no lost range, because the restore may have removed later records.
 func (g *group) checkUsable() error {
-	if err := g.checkExists(); err != nil || g.lastRecord.History == g.history {
+	if err := g.checkExists(); err != nil || !g.needsReset() {
 		return err
 	}
-	refusal := api.Errorf(api.CodeFailedPrecondition, "realm %q has another history since the last save of group %q, which may have processed lost events after its saved tokens; "+
-		"discard what was derived from those, then run `realmlog group reset %s --to saved`; "+
-		"if the realm was restored more than once, more may be lost: first join with the history of the last run (--history)", g.status.Realm, g.name, g.name)
-	refusal.Lost = &api.LostRange{Realm: g.status.Realm, First: g.lastRecord.Position + 1}
-	return refusal
+	return api.Errorf(api.CodeFailedPrecondition, "realm %q has another history since the last save of group %q; "+
+		"once the applications have discarded their results of lost events, run `realmlog group reset %s --to saved`, or `--to start` if they have discarded all",
+		g.status.Realm, g.name, g.name)
 }
 
 // updateState applies change to the loaded state and appends the difference, if any. After a version conflict it

@@ -24,8 +24,10 @@ type Options struct {
 	api.GroupSettings
 	// MemberName starts the member's ID, and need not be unique. The default is the host name.
 	MemberName string
-	// History is the Member.History of the application's last run. After a restore of the connected realm, or a reset past the loss of another, the join is then refused with the range that this application has lost.
-	// To create the group in a restored realm, which may have lost all its records, it must be the new history, or api.CurrentHistory for a name that has never been used.
+	// Progress has the Page.Processed that the application stored last. The member is refused with the exact range if one of its events is lost.
+	// Once the connected realm was restored or the group has passed a loss, a member needs Progress, LoadTokens or History.
+	api.Progress
+	// History is the one that such a refusal names. An operator passes it to confirm that the application has no result of a lost event.
 	History api.HistoryID
 	// Wait continues with live events. Without it, ReadPages ends once the member has its share of the shards and has read them to the head.
 	Wait bool
@@ -44,8 +46,12 @@ type Page struct {
 	// StartsAssignment is true for the first page since the member's shards may have changed. Others may then have processed its streams.
 	StartsAssignment bool
 	token            api.Token
+	processed        history.Token
 	reader           *reader
 }
+
+// Processed returns the Options.Processed of the application's next run, once it has processed the page. It also covers all earlier pages and runs.
+func (p Page) Processed() api.Token { return p.processed.Encode() }
 
 // Tokens returns, by shard index, the tokens that resume the member's shards after the page. Only LoadTokens accepts them.
 func (p Page) Tokens() map[int]api.Token {
@@ -75,9 +81,8 @@ type Member struct {
 	mutex       sync.Mutex
 	session     *session
 	leaseExpiry time.Time
-	// joinHistory is the result of History. With isHistoryInUse the application keeps it, so it must not change.
-	joinHistory    api.HistoryID
-	isHistoryInUse bool
+	// processed covers every event that the application has received. Its points are never modified.
+	processed history.Token
 	// lastAcknowledged outlasts a session, because the application may repeat that call of Acknowledge in the next one.
 	lastAcknowledged eventKey
 }
@@ -95,12 +100,7 @@ func newEventKey(event *api.Event) eventKey {
 
 // session is the time in which the shards of a member do not change. Member.mutex guards the fields from isStarted on.
 type session struct {
-	state       state
-	streamLimit []string
-	// propagationEnd is that of the last added grant, or zero.
-	propagationEnd time.Time
-	// grantObserver is nil without Options.LoadTokens, and may be nil with it. It belongs to the goroutine of deliverSession.
-	grantObserver *group
+	state state
 	// ctx is canceled under Member.mutex. The session then delivers no further page.
 	ctx  context.Context
 	stop context.CancelFunc
@@ -114,8 +114,6 @@ type session struct {
 	skipCount, savedSkipCount int
 	delivered, saved          api.Cursor
 	acknowledged              eventKey
-	// unrecordedStream is as in report.
-	unrecordedStream string
 	// hasRedelivered is true if the session has delivered Member.lastAcknowledged as its first event.
 	hasRedelivered bool
 }
@@ -125,13 +123,14 @@ func (s *session) isAcknowledged() bool { return s.acknowledged.Cursor == s.deli
 // Join adds a member to the group name, which it creates if necessary. The caller must Close it.
 func Join(ctx context.Context, store api.Store, name string, options Options) (*Member, error) {
 	hostName, _ := os.Hostname() // An empty name has a default.
-	joined, id, err := joinGroup(ctx, store, name, cmp.Or(options.MemberName, hostName), options.GroupSettings, options.History)
+	options.MemberName = cmp.Or(options.MemberName, hostName)
+	joined, id, err := joinGroup(ctx, store, name, &options)
 	if err != nil {
 		return nil, err
 	}
 	options.GroupSettings = *joined.state.settings
 	m := &Member{id: id, store: store, options: options, group: joined, reportNeeded: make(chan struct{}, 1)}
-	m.joinHistory, m.isHistoryInUse = joined.joinHistory, history.IsSpecific(options.History)
+	m.processed = joined.state.findProcessed(options.Progress)
 	m.lifetime, m.cancelLifetime = context.WithCancelCause(context.WithoutCancel(ctx))
 	m.startSession()
 	m.reporter.Go(m.reportContinuously)
@@ -141,13 +140,16 @@ func Join(ctx context.Context, store api.Store, name string, options Options) (*
 // ID returns the member's ID in the group's status.
 func (m *Member) ID() string { return m.id }
 
-// History returns the Options.History of the application's next run. It identifies the history of the connected realm
-// in which the member reads, and the last loss of another realm that a reset has passed.
-func (m *Member) History() api.HistoryID {
+// Processed is Page.Processed for the last delivered page, or for the start of the member.
+func (m *Member) Processed() api.Token {
+	processed := m.getProcessed()
+	return processed.Encode()
+}
+
+func (m *Member) getProcessed() history.Token {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.isHistoryInUse = true
-	return m.joinHistory
+	return m.processed
 }
 
 // ReadPages yields the events of the member's shards, in order per stream. With Wait it retries transient errors. Shards move only
@@ -159,10 +161,6 @@ func (m *Member) ReadPages(ctx context.Context) iter.Seq2[Page, error] {
 		defer context.AfterFunc(m.lifetime, func() { cancel(context.Cause(m.lifetime)) })()
 		for current := (*session)(nil); m.changed.WaitUntil(ctx, func() bool { return m.takeSession(&current) }) == nil; {
 			isFinished, err := m.deliverSession(ctx, current, yield)
-			if unrecorded, isUnrecorded := errors.AsType[*unrecordedGrantError](err); isUnrecorded {
-				m.updateSession(func() { current.unrecordedStream, err = unrecorded.stream, nil })
-			}
-			err = deferDenial(err, current.propagationEnd)
 			isInterrupted := current.ctx.Err() != nil || ctx.Err() != nil
 			m.updateSession(current.stop)
 			if isFinished {
@@ -211,15 +209,16 @@ func (m *Member) openReader(ctx context.Context, current *session) (*reader, err
 		for _, index := range indexes {
 			start.shards[index].Token = tokens[index]
 		}
-		start.resetPoints = "" // A reset does not move the application's tokens, so they show its losses.
 		m.updateSession(func() { current.loadedTokens = tokens })
 	}
-	opened := newReader(&start, indexes)
+	opened := newStrictReader(&start, indexes)
 	opened.request.Wait, opened.request.Limit, opened.request.ReuseBuffers = m.options.Wait, m.options.Limit, m.options.ReuseBuffers
-	opened.request.Filter.RequiredPrefixes = ListRequiredPrefixes(start.replacePrefixes(start.listRecordedGrants()...))
-	opened.requireGrants(&start, current.streamLimit)
 	m.updateSession(func() { current.tracker.Token = decodeToken(opened.request.Token) })
-	return opened, opened.checkStarts(ctx, m.store)
+	if err := opened.checkStarts(ctx, m.store); err != nil {
+		return nil, err
+	}
+	// A reset starts a session, and the group's tokens then no longer show the loss.
+	return opened, CheckProcessed(ctx, m.store, m.options.Filter(), m.Processed())
 }
 
 // deliverSession reports whether ReadPages has to end without an error.
@@ -241,17 +240,16 @@ func (m *Member) deliverSession(ctx context.Context, current *session, yield fun
 			if err != nil {
 				return false, err
 			}
-			// No epoch invalidates the tokens that an application stores, so the page must precede the record of any grant that its read did not require.
-			if current.grantObserver != nil && len(page.Events) > 0 {
-				if isAdded, err := current.grantObserver.detectAddedGrant(ctx, opened.recordedGrants); isAdded || err != nil {
-					return false, err
-				}
-			}
 			for _, part := range m.splitAtRedelivery(current, page, start) {
-				if err := m.changed.WaitUntil(ctx, func() bool { return m.admitPage(current, &part, opened.skipCount) }); err != nil {
+				processed, err := advanceProcessed(ctx, m.store, m.options.Filter(), m.getProcessed(), &part)
+				if err == nil {
+					err = m.changed.WaitUntil(ctx, func() bool { return m.admitPage(current, &part, opened.skipCount) })
+				}
+				if err != nil {
 					return false, err
 				}
-				if len(part.Events) > 0 && !yield(Page{part.Events, eventCount == 0, part.Token, opened}, nil) {
+				m.updateSession(func() { m.processed = processed })
+				if len(part.Events) > 0 && !yield(Page{part.Events, eventCount == 0, part.Token, processed, opened}, nil) {
 					return true, nil
 				}
 				eventCount += uint64(len(part.Events))
@@ -274,7 +272,7 @@ func (m *Member) splitAtRedelivery(current *session, page api.EventPage, start a
 		if newEventKey(&page.Events[index]) == m.lastAcknowledged {
 			rest := page
 			rest.Events = page.Events[index:]
-			return []api.EventPage{truncatePage(page, start, index), rest}
+			return []api.EventPage{history.TruncatePage(page, start, index), rest}
 		}
 	}
 	return []api.EventPage{page}

@@ -41,10 +41,6 @@ func (m *Member) sendReport(ctx context.Context) error {
 	}
 	sent, markSaved := m.buildReport()
 	if err := m.group.submitReport(ctx, sent); err != nil {
-		// The read of a member that lacks an added grant would move the tokens in Page.Tokens past its events.
-		if m.group.checkAddedGrants(&m.group.state) != nil {
-			m.updateSession(func() { m.session.stop() })
-		}
 		return err
 	}
 	if sent.isDrained && !m.group.state.hasMember(m.id) {
@@ -60,19 +56,12 @@ func (m *Member) sendReport(ctx context.Context) error {
 	return m.group.detectFailures(ctx, m.id)
 }
 
-// rejoinGroup refuses an application that keeps its history if a reset has passed a loss since that.
-// Its next join would report the loss too, but it would then have derived results from the new events of that range.
+// rejoinGroup repeats the checks of a join, because a reset may have passed a loss since the first one.
 func (m *Member) rejoinGroup(next *state) error {
-	if err := m.group.admitMember(next, m.id, m.options.GroupSettings); err != nil {
+	if err := m.group.requireProgress(&m.options); err != nil {
 		return err
 	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if m.isHistoryInUse {
-		return m.group.checkPassedLosses(m.joinHistory)
-	}
-	m.joinHistory = m.group.getJoinHistory()
-	return nil
+	return m.group.admitMember(next, m.id, m.options.GroupSettings)
 }
 
 // buildReport also returns the function that records, under the mutex, that the group has the report.
@@ -82,7 +71,7 @@ func (m *Member) buildReport() (_ report, markSaved func()) {
 	current := m.session
 	acknowledged, skipCount, hasLoadedTokens := current.acknowledged, current.skipCount, current.loadedTokens != nil
 	built := report{
-		id: m.id, unrecordedStream: current.unrecordedStream, progress: progress{version: current.state.version, loadedTokens: current.loadedTokens},
+		id: m.id, progress: progress{version: current.state.version, loadedTokens: current.loadedTokens},
 		isDrained: current.ctx.Err() != nil && current.isAcknowledged(), needsLease: current.isAwaitingLease || !current.isAcknowledged(),
 	}
 	if acknowledged.Cursor != current.saved {
@@ -122,13 +111,6 @@ func (m *Member) adoptState(isDrained bool) {
 }
 
 func (m *Member) startSession() {
-	m.session = &session{state: m.group.state.clone(), streamLimit: m.group.findStreamLimit(&m.group.state)}
-	// A member with a stream limit has other denials, which are permanent.
-	if added := m.group.state.listAddedGrants(); len(added) > 0 && m.session.streamLimit == nil {
-		m.session.propagationEnd = m.group.findPropagationEnd(added[len(added)-1])
-	}
-	if m.options.LoadTokens != nil {
-		m.session.grantObserver = m.group.newGrantObserver()
-	}
+	m.session = &session{state: m.group.state.clone()}
 	m.session.ctx, m.session.stop = context.WithCancel(m.lifetime)
 }

@@ -275,16 +275,16 @@ func TestPollPassesALongBacklogOfSkippedEvents(t *testing.T) {
 			require.NoError(t, err)
 		}
 		ids := f.appendRound()
-		poller, _, err := JoinPoller(t.Context(), f.hq, groupName, "", f.options.GroupSettings, 0)
+		poller, _, err := JoinPoller(t.Context(), f.hq, groupName, f.options)
 		require.NoError(t, err)
 		require.Positive(t, f.describeGroup().LagEvents)
 		var receipt Receipt
 		for _, id := range ids {
-			var events []api.Event
-			events, receipt, err = poller.Poll(t.Context(), receipt, 1, 0)
+			result, err := poller.Poll(t.Context(), PollRequest{Receipt: receipt, Limit: 1})
 			require.NoError(t, err)
-			require.Len(t, events, 1)
-			require.Equal(t, id, events[0].ID)
+			require.Len(t, result.Events, 1)
+			require.Equal(t, id, result.Events[0].ID)
+			receipt = result.Receipt
 		}
 		require.NoError(t, poller.Leave(t.Context(), receipt))
 		require.Zero(t, f.describeGroup().GroupLag)
@@ -296,7 +296,7 @@ func TestJoinRefusesASinceThatSelectsEarlierEventsThanItsGroup(t *testing.T) {
 		f.options.Since = time.Now().Add(-time.Hour)
 		f.joinGroup()
 		for offset, expected := range map[time.Duration]api.Code{-time.Hour: api.CodeFailedPrecondition, -time.Second: "", 0: "", time.Hour: ""} {
-			_, _, err := JoinPoller(t.Context(), f.hq, groupName, "", api.GroupSettings{Since: f.options.Since.Add(offset)}, 0)
+			_, _, err := JoinPoller(t.Context(), f.hq, groupName, Options{GroupSettings: api.GroupSettings{Since: f.options.Since.Add(offset)}})
 			require.Equal(t, expected, api.CodeOf(err), "%v: %v", offset, err)
 		}
 	})

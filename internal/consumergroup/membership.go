@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"maps"
 	"strings"
 	"time"
 
@@ -22,11 +23,11 @@ func parseMemberHistory(id string) (joinedIn api.HistoryID) {
 	return joinedIn
 }
 
-// joinGroup creates the group unless it exists, and adds a member whose ID starts with memberName. The parameter confirmed is Options.History.
-func joinGroup(ctx context.Context, store api.Store, name, memberName string, settings api.GroupSettings, confirmed api.HistoryID) (_ *group, id string, _ error) {
+// joinGroup creates the group unless it exists, and adds a member whose ID starts with options.MemberName.
+func joinGroup(ctx context.Context, store api.Store, name string, options *Options) (_ *group, id string, _ error) {
 	const randomCharacters = 10
-	memberName = cmp.Or(memberName, "member")
-	if err := api.ValidateText("member name", memberName, api.MaxGroupNameBytes); err != nil {
+	memberName, settings := cmp.Or(options.MemberName, "member"), options.GroupSettings
+	if err := cmp.Or(api.ValidateText("member name", memberName, api.MaxGroupNameBytes), options.Validate()); err != nil {
 		return nil, "", err
 	}
 	g, err := openGroup(ctx, store, name, 0)
@@ -37,44 +38,30 @@ func joinGroup(ctx context.Context, store api.Store, name, memberName string, se
 	if _, err := readStartToken(ctx, store, api.ReadEventsRequest{Filter: settings.Filter()}); err != nil {
 		return nil, "", err
 	}
+	if _, g.isRestored, err = ReadOwnHistory(ctx, store, g.streamName()); err != nil {
+		return nil, "", err
+	}
+	if err := CheckProcessed(ctx, store, settings.Filter(), options.Processed); err != nil {
+		return nil, "", err
+	}
 	id = memberName + "-" + strings.ToLower(rand.Text()[:randomCharacters]) + memberHistorySeparator + g.history.String()
 	return g, id, g.updateState(ctx, func(next *state) error {
-		g.joinHistory = g.getJoinHistory()
+		if err := g.requireProgress(options); err != nil {
+			return err
+		}
 		if next.settings != nil {
-			if err := g.checkLastHistory(ctx, confirmed); err != nil {
-				return err
-			}
 			return g.admitMember(next, id, settings)
 		}
-		created := completeSettings(settings, newDefaultSettings(len(g.listSelectedOrigins(settings.Filter()))))
-		if err := validateSettings(created); err != nil {
+		originCount := len(g.listSelectedOrigins(settings.Filter()))
+		created := completeSettings(settings, newDefaultSettings(originCount))
+		if err := cmp.Or(validateSettings(created), checkStateSize(created, originCount)); err != nil {
 			return err
 		}
-		if err := g.checkCreatable(ctx, confirmed); err != nil {
-			return err
-		}
-		created.ReadPrefixes = g.status.ReadPrefixes
+		created.ReadPrefixes = nil
 		next.replaceGroup(created)
-		g.recordLosses(next, nil)
-		if !history.IsSpecific(confirmed) || g.lastRecord.History != g.history {
-			next.resetPoints = "" // This application has no results of the deleted group.
-		}
-		next.users = newUserSet(&g.status)
 		next.addMember(id, g.readClock().Time)
 		return nil
 	})
-}
-
-// checkCreatable is checkUsable for a group that does not exist. One that was deleted in the latest history has lost no record, but an application may have.
-func (g *group) checkCreatable(ctx context.Context, confirmed api.HistoryID) error {
-	if g.lastRecord.History == g.history {
-		return g.checkLastHistory(ctx, confirmed)
-	}
-	if history.RemoveBranch(confirmed) == g.history {
-		return nil
-	}
-	_, err := CheckLostSaves(ctx, g.store, g.streamName(), confirmed)
-	return err
 }
 
 // admitMember adds member id, which expects settings, to an existing group.
@@ -82,15 +69,19 @@ func (g *group) admitMember(next *state, id string, settings api.GroupSettings) 
 	if err := g.checkUsable(); err != nil || next.hasMember(id) {
 		return err
 	}
-	if err := cmp.Or(requireSameSettings(g.name, settings, next.settings), g.checkGrants(next)); err != nil {
+	if err := requireSameSettings(g.name, settings, next.settings); err != nil {
 		return err
 	}
 	now := g.readClock()
 	next.evictExpired(now)
+	// The members of a history that has lost events cannot report again, so their leases need not expire first.
+	maps.DeleteFunc(next.members, func(other string, _ lease) bool {
+		ancestor, isPromoted := g.status.Ancestors.Find(parseMemberHistory(other))
+		return isPromoted && !ancestor.IsWhole
+	})
 	if len(next.members) >= api.MaxGroupMembers {
 		return api.Errorf(api.CodeFailedPrecondition, "group %q has %d members, which is the limit", g.name, len(next.members))
 	}
-	g.recordUser(next)
 	next.addMember(id, now.Time)
 	return nil
 }
@@ -104,26 +95,14 @@ type report struct {
 	// needsLease is true if the member has events in progress or to deliver.
 	needsLease bool
 	isLeaving  bool
-	// unrecordedStream, unless it is empty, is that of an unrecordedGrantError. It applies only with isDrained.
-	unrecordedStream string
 }
 
 // submitReport applies the report of a member, which also evicts others. It changes nothing if that member has been evicted.
 func (g *group) submitReport(ctx context.Context, sent report) error {
-	if sent.unrecordedStream != "" || g.checkAddedGrants(&g.state) != nil {
-		// The last status may predate the grant.
-		if err := g.loadStatus(ctx); err != nil {
-			return err
-		}
-	}
 	return g.updateState(ctx, func(next *state) error {
 		if err := g.checkUsable(); err != nil || !next.hasMember(sent.id) {
 			return err
 		}
-		if err := g.checkGrants(next); err != nil {
-			return err
-		}
-		g.recordUser(next)
 		now, own, made := g.readClock(), next.members[sent.id], sent.progress
 		if (sent.isLeaving || now.Sub(own.RenewedAt).Abs() >= scanSaveInterval) && next.isScanWorthSaving(sent.id, made.scanned) {
 			made.token = made.scanned
@@ -134,7 +113,6 @@ func (g *group) submitReport(ctx context.Context, sent report) error {
 			return nil
 		}
 		if sent.isDrained {
-			g.recordGrant(next, sent.unrecordedStream)
 			next.releaseShards(sent.id)
 		}
 		if hasAdvanced || own.isSuspected() || sent.needsLease && now.Sub(own.RenewedAt).Abs() >= next.renewalInterval() {
@@ -153,7 +131,7 @@ func (g *group) detectFailures(ctx context.Context, self string) error {
 		return nil
 	}
 	if g.probe == nil || g.probe.version != g.state.version || len(g.probe.indexes) != len(indexes) {
-		g.probe = newReader(&g.state, indexes)
+		g.probe = newStrictReader(&g.state, indexes)
 	}
 	g.probedAt = time.Now()
 	// The caller's own renewals wait meanwhile. A probe that fails counts as a pending event, which costs a live member one renewal.

@@ -1,8 +1,8 @@
 package consumergroup
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -19,8 +19,6 @@ type Poller struct {
 	Store    api.Store
 	Group    string
 	MemberID string
-	// joinHistory is set only by JoinPoller.
-	joinHistory api.HistoryID
 }
 
 // Receipt identifies the events of one answer of Poll.
@@ -38,17 +36,43 @@ func (r Receipt) decodeProgress() (progress, error) {
 	return progress{version: api.Version(version), token: api.Token(token)}, nil
 }
 
-// JoinPoller is Join for a Poller, with confirmed as Options.History. It also returns the settings of the group.
-func JoinPoller(ctx context.Context, store api.Store, name, memberName string, settings api.GroupSettings, confirmed api.HistoryID) (Poller, api.GroupSettings, error) {
-	joined, id, err := joinGroup(ctx, store, name, memberName, settings, confirmed)
-	if err != nil {
-		return Poller{}, settings, err
-	}
-	return Poller{store, name, id, joined.joinHistory}, *joined.state.settings, nil
+// Membership is the answer to the join of a Poller.
+type Membership struct {
+	ID       string            `json:"id"`
+	Settings api.GroupSettings `json:"settings"`
+	// Processed is the argument of the first Poll.
+	Processed api.Token `json:"processed"`
+	// History is a valid Options.History until the next restore or passed loss.
+	History api.HistoryID `json:"history"`
 }
 
-// History is as Member.History, for a result of JoinPoller.
-func (p Poller) History() api.HistoryID { return p.joinHistory }
+// JoinPoller is Join for a Poller. It uses the settings, MemberName, Progress and History of options.
+func JoinPoller(ctx context.Context, store api.Store, name string, options Options) (Poller, Membership, error) {
+	joined, id, err := joinGroup(ctx, store, name, &options)
+	if err != nil {
+		return Poller{}, Membership{}, err
+	}
+	processed := joined.state.findProcessed(options.Progress)
+	return Poller{store, name, id}, Membership{id, *joined.state.settings, processed.Encode(), joined.getJoinHistory()}, nil
+}
+
+// PollRequest is the argument of Poll.
+type PollRequest struct {
+	// Receipt, unless it is empty, acknowledges the events of an earlier result.
+	Receipt Receipt `json:"receipt"`
+	// Processed, unless it is empty, is that of the last processed result or of the Membership.
+	Processed api.Token    `json:"processed"`
+	Limit     int          `json:"limit"`
+	Wait      api.Duration `json:"wait"`
+}
+
+// PollResult has no Receipt if it has no events.
+type PollResult struct {
+	Events  []api.Event `json:"-"`
+	Receipt Receipt     `json:"receipt"`
+	// Processed is that of the request with Events, as in Page.Processed. It is empty if that of the request is.
+	Processed api.Token `json:"processed,omitzero"`
+}
 
 // Renew acknowledges the events of receipt, unless it is empty, and renews the lease.
 func (p Poller) Renew(ctx context.Context, receipt Receipt) error {
@@ -80,41 +104,46 @@ func (p Poller) submitReport(ctx context.Context, g *group, sent report) error {
 	return api.Errorf(api.CodeNotFound, "group %q has no member %.200q: it has left, its lease has expired, or a reset has passed lost events; join again", p.Group, p.MemberID)
 }
 
-// Poll acknowledges the events of receipt, unless it is empty, and releases the shards that others are to get. It returns
-// up to limit unacknowledged events of the remaining ones under a renewed lease, or none once maxWait has passed.
-func (p Poller) Poll(ctx context.Context, receipt Receipt, limit int, maxWait time.Duration) ([]api.Event, Receipt, error) {
-	deadline := time.Now().Add(maxWait)
-	limit, err := api.ResolvePageLimit(limit)
-	if err != nil {
-		return nil, "", err
+// Poll releases the shards that others are to get. It returns up to request.Limit unacknowledged
+// events of the remaining ones under a renewed lease, or none once request.Wait has passed.
+func (p Poller) Poll(ctx context.Context, request PollRequest) (PollResult, error) {
+	deadline := time.Now().Add(time.Duration(request.Wait))
+	limit, limitErr := api.ResolvePageLimit(request.Limit)
+	processed, err := history.DecodeToken(request.Processed)
+	if err := cmp.Or(limitErr, err); err != nil {
+		return PollResult{}, err
 	}
-	g, err := p.openAndReport(ctx, receipt, report{isDrained: true})
+	g, err := p.openAndReport(ctx, request.Receipt, report{isDrained: true})
 	for err == nil {
 		start := g.state
 		var page api.EventPage
 		page, err = p.readShards(ctx, g, limit, deadline)
-		switch unrecorded, isUnrecorded := errors.AsType[*unrecordedGrantError](err); {
-		case isUnrecorded:
-			err = p.submitReport(ctx, g, report{isDrained: true, unrecordedStream: unrecorded.stream})
-		case api.CodeOf(err) == api.CodePermissionDenied && g.findStreamLimit(&start) != nil:
+		switch {
+		case api.CodeOf(err) == api.CodePermissionDenied:
 			// A repeated poll would renew the lease, so no other member would get these shards.
 			_ = p.submitReport(ctx, g, report{isLeaving: true})
 		case err != nil || !g.state.continuesShards(&start, p.MemberID):
 		case len(page.Events) == 0:
-			return nil, "", nil
+			return PollResult{Processed: request.Processed}, nil
 		default:
-			return page.Events, Receipt(fmt.Sprint(start.version, ".", page.Token)), nil
+			result := PollResult{Events: page.Events, Receipt: Receipt(fmt.Sprint(start.version, ".", page.Token))}
+			if request.Processed == "" {
+				return result, nil
+			}
+			if processed, err = advanceProcessed(ctx, p.Store, start.settings.Filter(), processed, &page); err == nil {
+				result.Processed = processed.Encode()
+				return result, nil
+			}
 		}
 	}
-	return nil, "", err
+	return PollResult{}, err
 }
 
 // readShards reports to g once per poll interval, until it has events, the member's shards change, or it is at the head after deadline.
 func (p Poller) readShards(ctx context.Context, g *group, limit int, deadline time.Time) (page api.EventPage, err error) {
 	start := g.state
-	opened := newReader(&start, start.listShards(p.MemberID))
+	opened := newStrictReader(&start, start.listShards(p.MemberID))
 	opened.request.Limit = max(limit, probePageEvents)
-	opened.requireGrants(&start, g.findStreamLimit(&start))
 	startToken := opened.request.Token
 	err = opened.checkStarts(ctx, p.Store)
 	for isDone := false; err == nil && !isDone; {
@@ -136,7 +165,7 @@ func (p Poller) readShards(ctx context.Context, g *group, limit int, deadline ti
 		isDone = len(page.Events) > 0 || page.End && !time.Now().Before(deadline) || !g.state.continuesShards(&start, p.MemberID)
 	}
 	if len(page.Events) > limit {
-		page = truncatePage(page, startToken, limit)
+		page = history.TruncatePage(page, startToken, limit)
 	}
 	return page, err
 }

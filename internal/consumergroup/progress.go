@@ -35,10 +35,14 @@ func decodeToken(text api.Token) history.Token {
 
 // saveProgress reports whether the token of a shard has changed. Old or repeated progress changes none.
 func (s *state) saveProgress(id string, made progress) (hasAdvanced bool) {
+	decoded := map[api.Token]history.Token{}
 	for _, index := range s.listShards(id) {
 		for _, reached := range []api.Token{made.loadedTokens[index], made.token} {
 			if item := &s.shards[index]; reached != "" && item.Epoch <= made.version {
-				advanced := advanceToken(decodeToken(item.Token), decodeToken(reached), s.listOrigins(index))
+				if _, isDecoded := decoded[reached]; !isDecoded {
+					decoded[reached] = decodeToken(reached)
+				}
+				advanced := advanceToken(decodeToken(item.Token), decoded[reached], s.listOrigins(index))
 				hasAdvanced, item.Token = hasAdvanced || advanced != item.Token, advanced
 			}
 		}
@@ -59,7 +63,12 @@ func advanceToken(saved, reached history.Token, origins []string) api.Token {
 	points, savedCount := reached.Points, len(saved.Points)
 	takesCursor := reached.History != saved.History || reached.Cursor > saved.Cursor
 	if len(origins) > 0 {
-		points = slices.DeleteFunc(slices.Clone(points), func(point history.Point) bool { return !slices.Contains(origins, point.Realm) })
+		points = nil
+		for _, origin := range origins {
+			if index, isFound := reached.FindIndex(origin); isFound {
+				points = append(points, reached.Points[index])
+			}
+		}
 		takesCursor = len(points) > savedCount || len(points) == savedCount && takesCursor
 	}
 	if takesCursor {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/log/history"
-	"github.com/kolvana/realmlog/internal/replay"
 )
 
 // maxUnsavedSkips is the count of skipped events after which a member saves its tokens although it has
@@ -30,11 +29,6 @@ type reader struct {
 	indexes []int
 	// starts has an entry for each shard of the group, which is nil unless the reader has it.
 	starts []*shardStart
-	// resetPoints has those of state.resetPoints that are ahead of the first request.
-	resetPoints history.Token
-	// recordedGrants and streamLimit are set before the first read of a member; see requireGrants.
-	recordedGrants replay.Grants
-	streamLimit    []string
 	// request continues after the last page of selectEvents. It and the following are the only mutable fields.
 	request   api.ReadEventsRequest
 	skipCount int
@@ -59,8 +53,14 @@ func newReader(s *state, indexes []int) *reader {
 	}
 	if len(indexes) > 0 {
 		r.request.Token = r.encodeEarliestToken()
-		r.resetPoints = r.selectResetPoints(s.resetPoints)
 	}
+	return r
+}
+
+// newStrictReader is newReader for a member. Only a description of the group may omit the events that its user cannot read.
+func newStrictReader(s *state, indexes []int) *reader {
+	r := newReader(s, indexes)
+	r.request.Filter.Strict = true
 	return r
 }
 
@@ -126,9 +126,6 @@ func (r *reader) selectEvents(ctx context.Context, store api.Store, page *api.Ev
 			if IsProgressEvent(event) {
 				continue
 			}
-			if err := r.checkStreamLimit(event); err != nil {
-				return err
-			}
 			if target := &page.Events[selectedCount]; target != event {
 				*target = *event
 			}
@@ -156,9 +153,6 @@ func (r *reader) checkHistory(ctx context.Context, store api.Store, realm string
 		return point.History != id && point.Position > reached.FindPoint(realm).Position
 	}
 	err := r.checkShards(ctx, store, slices.DeleteFunc(slices.Clone(r.indexes), func(index int) bool { return !needsCheck(&r.starts[index].token) }))
-	if err == nil && needsCheck(&r.resetPoints) {
-		err = r.checkResetPoints(ctx, store)
-	}
 	r.seenHistories[history.Point{Realm: strings.Clone(realm), History: id}] = err == nil
 	return err
 }
@@ -181,23 +175,12 @@ func (r *reader) findPending(ctx context.Context, store api.Store) (api.EventPag
 	return api.EventPage{End: true}, nil
 }
 
-// truncatePage returns the first eventCount events of page, which follows the token start, with the token that resumes after them.
-func truncatePage(page api.EventPage, start api.Token, eventCount int) api.EventPage {
-	tracker, last := history.Tracker{Token: decodeToken(start)}, &page.Events[eventCount-1]
-	tracker.AddPage(&page)
-	page.Events, page.Token = page.Events[:eventCount:eventCount], tracker.EncodeThrough(last.Cursor, last.History, last.Position)
-	return page
-}
-
 // isCaughtUp reports whether a result of findPending shows that no event is pending.
 func isCaughtUp(found *api.EventPage) bool { return found.End && len(found.Events) == 0 }
 
 // checkStarts fails if a shard has processed a lost event. With api.ShardByStream the request has only the earliest points.
 func (r *reader) checkStarts(ctx context.Context, store api.Store) error {
-	if err := r.checkShards(ctx, store, r.indexes); err != nil {
-		return err
-	}
-	return r.checkResetPoints(ctx, store)
+	return r.checkShards(ctx, store, r.indexes)
 }
 
 func (r *reader) checkShards(ctx context.Context, store api.Store, indexes []int) error {

@@ -35,11 +35,8 @@ type record struct {
 	Removed    []string           `json:"removed,omitempty"`
 	Origins    map[string]int     `json:"origins,omitempty"`
 	Shards     []equalShards      `json:"shards,omitempty"`
-	// The remaining fields are set only in a snapshot.
-	ResetPoints   api.Token      `json:"reset_points,omitzero"`
-	EarlierLosses *earlierLosses `json:"earlier_losses,omitzero"`
-	PassedLosses  []passedLoss   `json:"passed_losses,omitempty"`
-	Users         *userSet       `json:"users,omitzero"`
+	// PassedLosses is set only in a snapshot.
+	PassedLosses []passedLoss `json:"passed_losses,omitempty"`
 }
 
 // equalShards stores a value once. With api.ShardByStream, the shards of one member have the same token.
@@ -81,14 +78,13 @@ func subtractMap[Value comparable](entries, known map[string]Value) map[string]V
 // encodeChange returns nil if after equals before.
 func encodeChange(before, after *state) ([]byte, error) {
 	change := buildRecord(before, after)
-	needsSnapshot := before.settings != after.settings || before.users != after.users || !before.hasSameLosses(&after.lossRecord)
+	needsSnapshot := before.settings != after.settings || !slices.Equal(before.passedLosses, after.passedLosses)
 	if !needsSnapshot && len(change.Members)+len(change.Removed)+len(change.Origins)+len(change.Shards) == 0 {
 		return nil, nil
 	}
 	if needsSnapshot || (before.version+1)%snapshotInterval == 0 {
 		change = buildRecord(&state{}, after)
-		change.IsSnapshot, change.Settings, change.PassedLosses, change.Users = true, after.settings, after.passedLosses, after.users
-		change.ResetPoints, change.EarlierLosses = after.resetPoints, after.earlierLosses
+		change.IsSnapshot, change.Settings, change.PassedLosses = true, after.settings, after.passedLosses
 	}
 	return json.Marshal(change)
 }
@@ -99,12 +95,9 @@ func (s *state) applyEvent(event *api.Event) bool {
 	if event.Type != recordEventType || json.Unmarshal(event.Data, &change) != nil || change.Settings != nil && validateSettings(change.Settings) != nil {
 		return false
 	}
-	if _, err := history.DecodeToken(change.ResetPoints); err != nil {
-		return false
-	}
 	if change.IsSnapshot {
 		s.replaceGroup(change.Settings)
-		s.users, s.lossRecord = change.Users, lossRecord{change.PassedLosses, change.EarlierLosses, change.ResetPoints}
+		s.passedLosses = change.PassedLosses
 	} else if s.settings == nil {
 		return false
 	}

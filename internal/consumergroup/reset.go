@@ -41,7 +41,6 @@ func Reset(ctx context.Context, store api.Store, name string, target api.GroupRe
 func (g *group) resetShards(ctx context.Context, next *state, target api.GroupResetTarget) (err error) {
 	filter := next.settings.Filter()
 	next.assignOrigins(g.listSelectedOrigins(filter))
-	next.setAddedGrants(nil)
 	head, err := g.readHeadToken(ctx, filter)
 	rewound, losses := map[api.Token]api.Token{"": ""}, map[string]api.Position{}
 	confirmedRealms, hasRealms := strings.CutPrefix(string(target), string(api.ResetToSaved)+":")
@@ -76,14 +75,8 @@ func (g *group) resetShards(ctx context.Context, next *state, target api.GroupRe
 	if err != nil {
 		return err
 	}
-	next.resetPoints = rewindToken(next.resetPoints)
 	g.recordLosses(next, losses)
-	switch target {
-	case api.ResetToStart:
-		next.resetPoints = mergeResetPoints(slices.Sorted(maps.Values(rewound)), g.status.Realm)
-		return nil
-	case api.ResetToEnd:
-		next.resetPoints = ""
+	if target != api.ResetToSaved {
 		return nil
 	}
 	// A shard that had no lost event may have continued with new ones, whose results are discarded with the range.
@@ -103,10 +96,7 @@ func (g *group) resetShards(ctx context.Context, next *state, target api.GroupRe
 	if rewindErr != nil {
 		return rewindErr
 	}
-	if g.lastRecord.History != g.history {
-		addLoss(losses, g.status.Realm, g.lastRecord.Position+1)
-	}
-	if len(losses) == 1 && !hasRealms {
+	if len(losses) == 1 && !hasRealms && g.lastRecord.History == g.history {
 		return nil // This is the loss that has stopped the members.
 	}
 	return g.requireConfirmedLosses(losses, strings.Split(confirmedRealms, ","))
@@ -174,11 +164,9 @@ func Delete(ctx context.Context, store api.Store, name string) error {
 		return err
 	}
 	return g.updateState(ctx, func(next *state) error {
-		// An application that keeps its results must still learn the losses. A group whose tokens cannot be checked is deleted without that.
+		// An application that keeps its results must still state its progress. A group whose tokens cannot be checked is deleted without that.
 		if reset := next.clone(); next.settings != nil && g.resetShards(ctx, &reset, api.ResetToStart) == nil {
-			next.lossRecord = reset.lossRecord
-		} else {
-			g.recordLosses(next, nil)
+			next.passedLosses = reset.passedLosses
 		}
 		next.replaceGroup(nil)
 		return nil

@@ -54,3 +54,15 @@ func requireSameSettings(name string, given api.GroupSettings, stored *api.Group
 	encoded, _ := json.Marshal(stored) // It has been decoded from JSON.
 	return api.Errorf(api.CodeFailedPrecondition, "group %q has the settings %s; give the same, or use another name", name, encoded)
 }
+
+// maxStreamShardPoints keeps a snapshot within api.MaxEventBytes, at about 20 bytes per point.
+const maxStreamShardPoints = 45_000
+
+// checkStateSize refuses a new group whose shards could each have their own token with too many origins.
+func checkStateSize(settings *api.GroupSettings, originCount int) error {
+	if settings.ShardBy != api.ShardByStream || settings.ShardCount*originCount <= maxStreamShardPoints {
+		return nil
+	}
+	return api.Errorf(api.CodeInvalidArgument, "a group that is sharded by stream can have at most %d shards with %d origins, not %d; shard it by origin, or select fewer origins",
+		maxStreamShardPoints/originCount, originCount, settings.ShardCount)
+}

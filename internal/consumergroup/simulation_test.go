@@ -71,13 +71,13 @@ func (o *deliveryOracle) runMember(ctx context.Context, member *Member) {
 func (o *deliveryOracle) runPoller(ctx context.Context, store api.Store, settings api.GroupSettings) {
 	var receipt Receipt
 	for poller := (Poller{Store: store, Group: groupName, MemberID: "none"}); notify.Sleep(ctx, retryInterval) == nil; {
-		events, next, err := poller.Poll(ctx, receipt, 20, 5*time.Second)
+		result, err := poller.Poll(ctx, PollRequest{Receipt: receipt, Limit: 20, Wait: api.Duration(5 * time.Second)})
 		if api.CodeOf(err) == api.CodeNotFound {
-			if joined, _, err := JoinPoller(ctx, store, groupName, "poller", settings, 0); err == nil {
+			if joined, _, err := JoinPoller(ctx, store, groupName, Options{GroupSettings: settings, MemberName: "poller"}); err == nil {
 				poller = joined
 			}
-		} else if len(events) > 0 && o.processPage(ctx, poller.MemberID, Page{Events: events}) == nil {
-			receipt = next
+		} else if len(result.Events) > 0 && o.processPage(ctx, poller.MemberID, Page{Events: result.Events}) == nil {
+			receipt = result.Receipt
 		}
 	}
 }

@@ -7,6 +7,8 @@
 //  2. A member releases a shard only when all events that it has delivered are acknowledged and saved.
 //  3. A token advances only by the progress of a read that started after the shard's Epoch, by its owner.
 //  4. A member delivers events only under a lease, which each of its records renews. It is evicted only after that has expired.
+//  5. A member's replay is strict, so no token passes a selected event that its user cannot read.
+//  6. A member that has processed a lost event gets that range, or is refused if it does not state its progress.
 //
 // The log keeps every event, so an idle member lets its lease expire instead of renewing it, and keeps its
 // shards. Another member suspects it only if one of those has a pending event, or at a join. A suspected member must renew.
@@ -30,8 +32,8 @@ type state struct {
 	// origins has the shard index of each origin, for api.ShardByOrigin. An entry never changes.
 	origins map[string]int
 	shards  []shard
-	users   *userSet
-	lossRecord
+	// passedLosses is in the order of the resets. It outlasts a deletion, as the results of an application do. Its elements are never modified.
+	passedLosses []passedLoss
 }
 
 type lease struct {
@@ -47,21 +49,21 @@ type shard struct {
 	Owner string `json:"owner,omitzero"`
 	// Successor is the member to which Owner must release the shard.
 	Successor string `json:"successor,omitzero"`
-	// Epoch is the version of the record that last changed Owner, reset Token or added a grant.
+	// Epoch is the version of the record that last changed Owner or reset Token.
 	Epoch api.Version `json:"epoch"`
 	Token api.Token   `json:"token,omitzero"`
 }
 
 func (s *state) clone() state {
-	next := state{version: s.version, settings: s.settings, members: map[string]lease{}, origins: map[string]int{}, shards: slices.Clone(s.shards), users: s.users, lossRecord: s.lossRecord}
+	next := state{version: s.version, settings: s.settings, members: map[string]lease{}, origins: map[string]int{}, shards: slices.Clone(s.shards), passedLosses: s.passedLosses}
 	maps.Copy(next.members, s.members)
 	maps.Copy(next.origins, s.origins)
 	return next
 }
 
-// replaceGroup starts a group without members or progress, and keeps lossRecord. A nil settings deletes the group.
+// replaceGroup starts a group without members or progress, and keeps passedLosses. A nil settings deletes the group.
 func (s *state) replaceGroup(settings *api.GroupSettings) {
-	*s = state{version: s.version, settings: settings, members: map[string]lease{}, origins: map[string]int{}, lossRecord: s.lossRecord}
+	*s = state{version: s.version, settings: settings, members: map[string]lease{}, origins: map[string]int{}, passedLosses: s.passedLosses}
 	if settings != nil {
 		s.shards = make([]shard, settings.ShardCount)
 	}

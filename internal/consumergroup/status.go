@@ -13,7 +13,7 @@ import (
 // List returns the status of each group of the connected realm, by name. After an error it returns those so far.
 func List(ctx context.Context, store api.Store) ([]api.GroupStatus, error) {
 	statuses := []api.GroupStatus{}
-	status, err := store.Status(ctx)
+	status, err := api.ReadStatus(ctx, store, api.StatusRequest{Brief: true})
 	request := api.ListStreamsRequest{Prefix: status.Realm + "/" + api.GroupStreamPrefix}
 	for list := (api.StreamList{}); err == nil && !list.End; {
 		list, err = store.ListStreams(ctx, request)

@@ -8,12 +8,18 @@ import (
 	"github.com/kolvana/realmlog/internal/base/bincodec"
 )
 
+// skippingVersion is the encoded expected version of a part with events and SkipDuplicates. Format version 2 refuses it as invalid.
+const skippingVersion = api.StreamExists - 1
+
 // EncodeAppends appends to buffer the encoding of an append request, as used
 // in Raft entries and in forwarding between realms.
 func EncodeAppends(buffer []byte, appends []api.StreamAppend) []byte {
 	buffer = binary.AppendUvarint(buffer, uint64(len(appends)))
 	for _, part := range appends {
 		buffer = bincodec.AppendBytes(buffer, part.Stream)
+		if part.SkipDuplicates && len(part.Events) > 0 {
+			part.ExpectedVersion = skippingVersion
+		}
 		buffer = binary.AppendVarint(buffer, int64(part.ExpectedVersion))
 		buffer = binary.AppendUvarint(buffer, uint64(len(part.Events)))
 		for index := range part.Events {
@@ -35,6 +41,10 @@ func DecodeAppends(data []byte, scratch []api.StreamAppend) ([]api.StreamAppend,
 	for partIndex := range appends {
 		part := &appends[partIndex]
 		part.Stream, part.ExpectedVersion = reader.SharedText(), api.Version(reader.Varint())
+		part.SkipDuplicates = part.ExpectedVersion == skippingVersion
+		if part.SkipDuplicates {
+			part.ExpectedVersion = api.AnyVersion
+		}
 		part.Events = readSlice(reader, part.Events)
 		for index := range part.Events {
 			part.Events[index] = api.NewEvent{

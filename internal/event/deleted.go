@@ -27,5 +27,7 @@ func IsDeleted(err error) bool {
 // LostMessage is part of the error of a read that needs events which only a lost archive had.
 const LostMessage = "the events were lost with the previous archive"
 
-// IsLost reports whether err has LostMessage. Such a read fails until an operator copies the old objects back.
-func IsLost(err error) bool { return err != nil && strings.Contains(err.Error(), LostMessage) }
+// IsLost reports whether a read has failed at a gap of the archive. Only the text of that error crosses a link.
+func IsLost(err error) bool {
+	return api.CodeOf(err) == api.CodeEventsLost || err != nil && strings.Contains(err.Error(), LostMessage)
+}

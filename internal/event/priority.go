@@ -38,7 +38,7 @@ func IsControlAppend(appends []api.StreamAppend) (isControl bool) {
 		switch kind, _, _ := strings.Cut(name, "/"); kind {
 		case "scheduler", "worker", "run":
 			isControl = true
-		case "output", "log":
+		case "output", "copy", "log":
 			if len(appends[index].Events) > 0 {
 				return false
 			}

@@ -45,18 +45,14 @@ func (s *selection) listMissing(bounds eventlog.Range, maxCount int) (positions 
 		}
 	}
 	for _, prefix := range candidates.Prefixes {
-		more, err := s.log.events.FindPrefixPositions(prefix, bounds, maxCount+1, s.needsBackfill)
+		more, err := s.findMissingOfPrefix(prefix, bounds, maxCount+1)
 		if err != nil {
 			return nil, false, err
 		}
 		addPositions(more)
 	}
 	for _, stream := range candidates.Streams {
-		var more []api.Position
-		isNeeded, err := s.needsBackfill(stream)
-		if isNeeded {
-			more, err = s.log.events.FindStreamPositions(stream, bounds, maxCount+1)
-		}
+		more, err := s.findMissingOfStream(stream, bounds, maxCount+1)
 		if err != nil {
 			return nil, false, err
 		}
@@ -64,6 +60,9 @@ func (s *selection) listMissing(bounds eventlog.Range, maxCount int) (positions 
 	}
 	if len(positions) <= maxCount {
 		return positions, true, nil
+	}
+	if maxCount == 0 {
+		return nil, false, nil // The boundary may be in a gap.
 	}
 	boundary, err := s.log.events.BoundaryAt(positions[maxCount] - 1)
 	count, _ := slices.BinarySearch(positions, boundary.Position+1)
@@ -81,6 +80,9 @@ func (s *selection) needsBackfill(stream string) (bool, error) {
 func (s *selection) listUncovered(round *backfill, limit api.Position) (scope, error) {
 	_, uncovered := s.split(&round.Covered)
 	uncovered = uncovered.unite(s.log.findOutputScope(&uncovered))
+	if err := s.log.expandPrefix(&uncovered, s.log.realm+realmRecordsName, limit); err != nil {
+		return scope{}, err
+	}
 	grants := eventlog.Range{First: round.CoveredGrantsEnd + 1, Last: s.position}
 	err := s.log.visitPrefix(s.log.formatGrantPrefix(s.subscriber), grants, func(stored api.Event) error {
 		var granted grant
@@ -92,6 +94,20 @@ func (s *selection) listUncovered(round *backfill, limit api.Position) (scope, e
 		return err
 	})
 	return uncovered, err
+}
+
+// expandPrefix replaces prefix, which has few streams, by those up to position limit. Unlike a search, that needs no archive.
+func (l *Log) expandPrefix(streams *scope, prefix string, limit api.Position) error {
+	index := slices.Index(streams.Prefixes, prefix)
+	if index < 0 {
+		return nil
+	}
+	listed, err := l.events.ListStreams(prefix, "", api.MaxPageEvents, limit)
+	streams.Prefixes = slices.Delete(streams.Prefixes, index, index+1)
+	for _, info := range listed {
+		streams.Streams = append(streams.Streams, info.Stream)
+	}
+	return err
 }
 
 // planNextRound returns the round that follows that of s in a log that ends at end, without FirstSlot, or nil if none is needed.

@@ -5,14 +5,13 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/log/eventlog"
-	"github.com/kolvana/realmlog/internal/log/indexedlog"
 )
 
 // candidateSearch finds a superset of the selected events up to selection.UntimedEnd, through the index.
 type candidateSearch struct {
-	events  *indexedlog.Log
-	last    api.Position
-	cursors []*prefixCursor
+	selection *selection
+	last      api.Position
+	cursors   []*prefixCursor
 }
 
 // prefixCursor has the unvisited positions up to searchedEnd of the streams with prefix.
@@ -27,7 +26,7 @@ func (s *selection) newCandidateSearch() (*candidateSearch, error) {
 	if err != nil {
 		return nil, err
 	}
-	search := &candidateSearch{events: s.log.events, last: s.UntimedEnd}
+	search := &candidateSearch{selection: s, last: s.UntimedEnd}
 	for _, prefix := range slices.Concat(selected.Prefixes, selected.Streams) {
 		search.cursors = append(search.cursors, &prefixCursor{prefix: prefix})
 	}
@@ -39,7 +38,7 @@ func (s *candidateSearch) findNext(first api.Position) (api.Position, error) {
 	next := s.last + 1
 	for _, cursor := range s.cursors {
 		if cursor.searchedEnd < first {
-			positions, searchedEnd, err := s.events.FindLeadingMatches(cursor.prefix, eventlog.Range{First: first, Last: s.last})
+			positions, searchedEnd, err := s.selection.findLeadingMatches(cursor.prefix, eventlog.Range{First: first, Last: s.last})
 			if err != nil {
 				return 0, err
 			}

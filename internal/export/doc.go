@@ -1,5 +1,5 @@
 // Package export decides which events of a realm's log another realm receives, and makes
-// the filtered copy. It uses no network. It starts no goroutine and reads no clock, except after
+// the filtered copy. It uses no network. It reads no clock, and starts no goroutine except after
 // Planner.EnableBackgroundSteps.
 //
 // A filtered copy has the positions of its origin. The sender replaces hidden events by

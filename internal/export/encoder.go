@@ -25,8 +25,10 @@ type encoder struct {
 	// resent is the result of current.listResent, once hasResent is set.
 	resent    []api.Position
 	hasResent bool
-	// candidates is nil until the first use by skipHidden.
+	// candidates is nil until openCandidateSearch.
 	candidates *candidateSearch
+	// loadedGap is the last gap whose selected events are known to be in Log.keptEvents.
+	loadedGap eventlog.Range
 	// lastEventMicros is 0 or the commit time of the last selected event.
 	lastEventMicros int64
 	// hasAppendEnded is true once the append of the last selected event is known to have ended.
@@ -76,10 +78,7 @@ func (e *encoder) skipHidden(positions eventlog.Range) (next api.Position, err e
 	if !e.hasAppendEnded || !e.inheritsTime(positions.First) {
 		return positions.First, nil
 	}
-	if e.candidates == nil {
-		e.candidates, err = e.current.newCandidateSearch()
-	}
-	if err == nil {
+	if err = e.openCandidateSearch(); err == nil {
 		next, err = e.candidates.findNext(positions.First)
 	}
 	if err != nil || next == positions.First {
@@ -89,9 +88,19 @@ func (e *encoder) skipHidden(positions eventlog.Range) (next api.Position, err e
 	return next, e.addHidden(&api.Event{Position: positions.First, EndsAppend: true}, int(next-positions.First))
 }
 
+func (e *encoder) openCandidateSearch() (err error) {
+	if e.candidates == nil {
+		e.candidates, err = e.current.newCandidateSearch()
+	}
+	return err
+}
+
 // scanBlock adds the leading positions that are in one block, and returns the next position.
 func (e *encoder) scanBlock(positions eventlog.Range) (api.Position, error) {
 	block, err := e.current.log.events.ReadBlock(positions.First, eventlog.Headers)
+	if gap, isGap := findGap(err); isGap && e.inheritsTime(positions.First) {
+		return positions.First + 1, e.scanLostPosition(positions.First, gap)
+	}
 	for ; err == nil && positions.First <= min(block.Last(), positions.Last) && e.hasRoom(); positions.First++ {
 		header := block.Event(int(positions.First - block.First()))
 		err = e.addPosition(&header)
@@ -108,7 +117,7 @@ func (e *encoder) addPosition(header *api.Event) error {
 	if source == 0 {
 		return e.addHidden(header, 1)
 	}
-	stored, err := e.current.log.readEvent(source, eventlog.AllColumns)
+	stored, err := e.current.readSource(source)
 	if err == nil {
 		err = e.current.redactEvent(&stored)
 	}

@@ -119,18 +119,19 @@ func (o *origin) buildPartition(name, runID string) {
 	o.commitAppends(batch.Appends(), o.newAppend(model.KindOutput.Stream("hq", runID)), built.Appends())
 }
 
-func TestOnlyARealmThatPrecedesThePolicyGetsTheWholeLogAndOnlyUntilItSubscribes(t *testing.T) {
+func TestRealmThatPrecedesThePolicyKeepsOnlyThePartThatItHasReceivedUnfiltered(t *testing.T) {
 	hq := newOrigin(t, machine.Config{})
 	site := hq.newReceiver(siteConfig, "")
-	hq.publishJob("site", "@hq/{area}")
+	hq.publishJob("site", "@hq/model")
 	hq.buildPartition("hq/model", "hq.first")
 	site.Commit(machine.EncodeAppend(hq.newAppend(model.KindConsumer.Stream("site", "hq.first"))))
 	hq.Mirror(site.Node, 2)
-	hq.electLeader("hq/public")
 	hq.appendEvents("hq/employee/", 1)
-	site.catchUp()
+	require.NoError(t, site.transferLog())
 	site.requireExported("hq/employee/0")
-	require.ErrorContains(t, hq.newReceiver(machine.Config{Realm: "site-new"}, "").transferLog(), "needs format version 2")
+	hq.electLeader("hq/public")
+	hq.commitPlans()
+	require.ErrorContains(t, site.transferLog(), export.ErrFilterRequired.Error())
 
 	hq.appendEvents("hq/employee/", 1)
 	hq.buildPartition("hq/model", "hq.second")
@@ -140,7 +141,7 @@ func TestOnlyARealmThatPrecedesThePolicyGetsTheWholeLogAndOnlyUntilItSubscribes(
 	site.requireRefused("hq/employee/0")
 	site.requireExported("hq/build/partition/model")
 	site.requireExported("hq/build/output/hq.second")
-	require.ErrorContains(t, hq.newReceiver(siteConfig, "").transferLog(), "needs format version 2")
+	require.ErrorContains(t, hq.newReceiver(siteConfig, "").transferLog(), export.ErrFilterRequired.Error())
 
 	emptyNode, replacement := hq.newReceiver(siteConfig, "id"), hq.newReceiver(siteConfig, "other-id")
 	emptyNode.catchUp()
@@ -153,14 +154,14 @@ func TestOnlyARealmThatPrecedesThePolicyGetsTheWholeLogAndOnlyUntilItSubscribes(
 func (o *origin) publishJob(realm string, inputs ...string) {
 	earlier, _ := readStream(o.Node, "hq/build/job/plan")
 	batch := model.NewBatch("hq", model.GenerateNonce())
-	batch.Add("hq/build/job/plan", api.AnyVersion, model.TypeJobDefined, api.Job{Name: "plan", Partition: "plan/{area}", Command: []string{"true"}, Realms: []string{realm}, Inputs: inputs})
+	batch.Add("hq/build/job/plan", api.AnyVersion, model.TypeJobDefined, api.Job{Name: "plan", Partition: "plan/{site}/{day}", Command: []string{"true"}, Realms: []string{realm}, Inputs: inputs})
 	batch.Add(model.CatalogStream("hq"), api.AnyVersion, model.TypeCatalogPublished, model.CatalogPublished{Jobs: map[string]api.Version{"plan": api.Version(len(earlier))}})
 	o.commitAppends(batch.Appends())
 }
 
 func TestSiteGetsARequestedPartitionOnlyIfAJobForItDeclaresThatInput(t *testing.T) {
 	for name, addRequest := range map[string]func(*model.Batch){
-		"want": func(batch *model.Batch) { batch.CreateWant("id", model.WantCreated{Partition: "hq/map/north"}) },
+		"want": func(batch *model.Batch) { batch.CreateWant("id", model.WantCreated{Partition: "hq/map/20270101"}) },
 		"consumer": func(batch *model.Batch) {
 			batch.Add("site/build/consumer/hq.0", api.AnyVersion, model.TypeInstanceConsumed, model.Empty{})
 		},
@@ -170,38 +171,38 @@ func TestSiteGetsARequestedPartitionOnlyIfAJobForItDeclaresThatInput(t *testing.
 				hq := newOrigin(t, machine.Config{})
 				site := hq.newReceiver(siteConfig, "id")
 				hq.electLeader("hq/public")
-				hq.buildPartition("hq/map/north", "hq.0")
+				hq.buildPartition("hq/map/20270101", "hq.0")
 				batch := model.NewBatch("site", "request")
 				addRequest(batch)
 				site.Commit(machine.EncodeAppend(batch.Appends()))
 				hq.Mirror(site.Node, site.View().Position())
-				for _, job := range [][2]string{{"site-other", "@hq/map/{area}"}, {"site", "@hq/map/{east,west}"}} {
+				for _, job := range [][2]string{{"site-other", "@hq/map/{day}"}, {"site", "@hq/map/{east,west}"}} {
 					hq.publishJob(job[0], job[1])
 					site.catchUp()
-					site.requireRefused("hq/build/partition/map/north")
+					site.requireRefused("hq/build/partition/map/20270101")
 					require.Zero(t, site.countStored("hq/build/output/hq.0"))
-					require.Equal(t, api.CodePermissionDenied, hq.checkPartitions("site", "hq/map/north"))
+					require.Equal(t, api.CodePermissionDenied, hq.checkPartitions("site", "hq/map/20270101"))
 				}
 
 				if changesLeader {
 					hq.electLeader("hq/public")
 				}
-				hq.publishJob("site", "@hq/map/{area}")
+				hq.publishJob("site", "@hq/map/{day}")
 				site.catchUp()
-				site.requireExported("hq/build/partition/map/north")
+				site.requireExported("hq/build/partition/map/20270101")
 				site.requireExported("hq/build/output/hq.0")
 			})
 		}
 	}
 }
 
-func TestExportsLimitTheRequestsOfASiteThatHasNotSubscribedUnlessItIsLegacy(t *testing.T) {
+func TestExportsLimitTheRequestsOfASiteThatHasNotSubscribed(t *testing.T) {
 	hq := newOrigin(t, machine.Config{})
 	legacy := hq.newReceiver(siteConfig, "")
 	hq.Mirror(legacy.Node, legacy.View().Position())
 	hq.electLeader("hq/build/partition/public/")
 	hq.commitPlans()
-	require.Empty(t, hq.checkPartitions(legacy.Realm, "hq/hidden/1"))
+	require.Equal(t, api.CodePermissionDenied, hq.checkPartitions(legacy.Realm, "hq/hidden/1"))
 	require.Empty(t, hq.checkPartitions("site-new", "hq/public/1"))
 	require.Equal(t, api.CodePermissionDenied, hq.checkPartitions("site-new", "hq/public/1", "hq/hidden/1"))
 }
@@ -215,11 +216,11 @@ func TestLineageIsHiddenOnlyBehindAPartitionThatAFilteredRealmMayGet(t *testing.
 	}
 	hq.electLeader("hq/build/partition/public/")
 	hq.commitPlans()
-	hq.publishJob("site", "@hq/map/{area}")
+	hq.publishJob("site", "@hq/map/{day}")
 	require.True(t, hidesLineage("site", "hq/public/1"))
-	require.True(t, hidesLineage("site", "hq/map/north"))
+	require.True(t, hidesLineage("site", "hq/map/20270101"))
 	require.False(t, hidesLineage("site", "hq/private"))
-	require.False(t, hidesLineage("other", "hq/map/north"))
+	require.False(t, hidesLineage("other", "hq/map/20270101"))
 	hq.electLeader("hq/")
 	hq.commitPlans()
 	require.False(t, hidesLineage("site", "hq/public/1"))
@@ -245,10 +246,10 @@ func TestOutputsFollowTheirPartition(t *testing.T) {
 	site := hq.newReceiver(siteConfig, "id")
 	hq.electLeader("hq/public")
 	site.catchUp()
-	for index, name := range []string{"hq/model", "hq/model", "hq/model-2", "hq/map/north"} {
+	for index, name := range []string{"hq/model", "hq/model", "hq/model-2", "hq/map/20270101"} {
 		hq.buildPartition(name, fmt.Sprint("hq.", index))
 	}
-	hq.publishJob("site", "@hq/model", "@hq/map/{area}")
+	hq.publishJob("site", "@hq/model", "@hq/map/{day}")
 	countOutputs := func() (counts []int) {
 		site.catchUp()
 		for index := range 4 {

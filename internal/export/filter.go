@@ -15,7 +15,7 @@ import (
 const unboundedEnd api.Position = math.MaxUint64
 
 // ErrFilterRequired refuses a receiver that accepts no filtered log and may not have the whole one.
-var ErrFilterRequired = errors.New("needs format version 2 to receive that; upgrade all its nodes")
+var ErrFilterRequired = errors.New("must subscribe to receive that")
 
 // Access describes the node that serves a log to the realm Remote.
 type Access struct {
@@ -59,7 +59,12 @@ func (f *filter) MatchesFingerprint(remote event.Mark) (bool, error) {
 			return false, err
 		}
 	}
-	return f.log.MatchesFingerprint(remote)
+	isMatch, err := f.log.MatchesFingerprint(remote)
+	// A rollback would also have lost the first selection, which follows its untimed positions.
+	if _, isGap := findGap(err); isGap && f.inspected != nil && remote.Position <= f.inspected.UntimedEnd {
+		return f.log.matchesLostFingerprint(remote)
+	}
+	return isMatch, err
 }
 
 func (f *filter) FindVerbatimEnd(end api.Position) (api.Position, error) {
@@ -96,9 +101,8 @@ func (f *filter) isLegacy() (bool, error) {
 }
 
 func (f *filter) checkUnfilteredAccess(policy *Policy) error {
-	isLegacy, err := f.isLegacy()
-	if err != nil || isLegacy || policy.Rules.Allows(f.access.Remote, f.log.realm+"/") {
-		return err
+	if policy.Rules.Allows(f.access.Remote, f.log.realm+"/") {
+		return nil
 	}
 	return fmt.Errorf("realm %q exports only a part of its log to realm %q, which %w", f.log.realm, f.access.Remote, ErrFilterRequired)
 }

@@ -85,6 +85,16 @@ func (l *Log) MatchesFingerprint(mark event.Mark) (bool, error) {
 	return false, nil
 }
 
+// matchesLostFingerprint compares only the history, for a position in a gap.
+func (l *Log) matchesLostFingerprint(mark event.Mark) (bool, error) {
+	starts, _, err := l.events.ReadKeptEvents(l.realm+realmName, eventlog.Range{First: 1, Last: mark.Position})
+	if len(starts) == 0 {
+		return false, err
+	}
+	digest := sha256.Sum256([]byte(starts[len(starts)-1].ID))
+	return bytes.Equal(digest[:historyDigestBytes], decodeFingerprint(mark.Hash).historyDigest), err
+}
+
 func (l *Log) hasCommitTime(commitTime time.Time, limit api.Position) (bool, error) {
 	position, err := l.events.SeekTimeWithin(eventlog.Range{First: 1, Last: limit}, commitTime)
 	if err != nil || position > limit {

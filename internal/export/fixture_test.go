@@ -26,12 +26,18 @@ type origin struct {
 	planner *export.Planner
 	now     time.Time
 	lastID  int
+	// format applies from the next entry.
+	format format.Version
 }
 
 func newOrigin(t machinetest.T, config machine.Config) *origin {
+	return newOriginWithFormat(t, config, format.Newest)
+}
+
+func newOriginWithFormat(t machinetest.T, config machine.Config, version format.Version) *origin {
 	config.Realm = "hq"
-	o := &origin{Node: machinetest.Open(t, config), t: t, now: machinetest.StartTime}
-	o.ApplyProposed(core.Entry{Time: o.now, RealmID: o.RealmID, Format: format.Newest})
+	o := &origin{Node: machinetest.Open(t, config), t: t, now: machinetest.StartTime, format: version}
+	o.ApplyProposed(core.Entry{Time: o.now, RealmID: o.RealmID, Format: o.format})
 	return o
 }
 
@@ -44,7 +50,7 @@ func (o *origin) openSnapshot(name string) export.Snapshot {
 // commitAppends commits one entry, 30 ms after the previous one. It ignores refusals, as a planner does.
 func (o *origin) commitAppends(appends ...[]api.StreamAppend) {
 	o.now = o.now.Add(30 * time.Millisecond)
-	entry := core.Entry{Time: o.now, Format: format.Newest}
+	entry := core.Entry{Time: o.now, Format: o.format}
 	for _, parts := range appends {
 		entry.Commands = append(entry.Commands, machine.EncodeAppend(parts))
 	}

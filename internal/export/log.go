@@ -18,12 +18,13 @@ import (
 
 // Names of streams within a realm, or their prefixes. See the package comment.
 const (
-	realmName       = "/$realm"
-	policyName      = "/$exports"
-	selectionsName  = "/$exports/"
-	grantsName      = "/$grants/"
-	reservedName    = "/$reserved"
-	subscribersName = "/$subscribers/"
+	realmName        = "/$realm"
+	realmRecordsName = "/$realm/"
+	policyName       = "/$exports"
+	selectionsName   = "/$exports/"
+	grantsName       = "/$grants/"
+	reservedName     = "/$reserved"
+	subscribersName  = "/$subscribers/"
 )
 
 // hiddenTimePrecision is the resolution of a placeholder's commit time. Copies depend on it, so it can never change.
@@ -40,6 +41,8 @@ type Log struct {
 	coverage atomic.Pointer[Coverage]
 	// lostStreams has the streams that the planner of this node does not grant, because their first event was lost with an archive.
 	lostStreams sync.Map
+	// keptEvents has, by position, the selected events of gaps that the checkpoint has supplied.
+	keptEvents sync.Map
 	// runsMutex guards runs, which all transfers of the log share.
 	runsMutex sync.Mutex
 	runs      map[string]run
@@ -91,6 +94,9 @@ func (l *Log) hasStream(stream string, limit api.Position) (bool, error) {
 func (l *Log) readEvent(position api.Position, columns eventlog.Columns) (api.Event, error) {
 	block, err := l.events.ReadBlock(position, columns)
 	if err != nil {
+		if kept, isKept := l.keptEvents.Load(position); isKept {
+			return kept.(api.Event), nil
+		}
 		return api.Event{}, err
 	}
 	return block.Event(int(position - block.First())), nil

@@ -2,6 +2,7 @@ package export_test
 
 import (
 	"context"
+	"errors"
 	"path"
 	"testing"
 
@@ -10,7 +11,10 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/knownissue"
 	"github.com/kolvana/realmlog/internal/base/vfs"
+	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/export"
 	"github.com/kolvana/realmlog/internal/log/archive"
+	"github.com/kolvana/realmlog/internal/log/eventlog"
 	"github.com/kolvana/realmlog/internal/log/indexedlog"
 	"github.com/kolvana/realmlog/internal/objectstore/objectstoretest"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
@@ -27,10 +31,15 @@ func newArchivingConfig(t *testing.T, fs vfs.FS, objects *objectstoretest.Memory
 func (o *origin) uploadToArchive(ctx context.Context, reader *archive.Reader) {
 	history, err := o.View().ReadOwnHistory()
 	require.NoError(o.t, err)
-	command, err := o.View().UploadToArchive(ctx, archive.NewWriter(archive.WriterConfig{
+	writer := archive.NewWriter(archive.WriterConfig{
 		Reader: reader, Realm: "hq", History: history, SegmentBytes: 1, Concurrency: 1,
 		RunStep: func(_ context.Context, step func() error) error { return step() }, Pace: func(context.Context, int) error { return nil },
-	}), 0)
+	})
+	if errors.Is(o.View().CheckArchive(ctx), archive.ErrMissing) {
+		_, err = o.View().RepairArchive(ctx, writer, 0, archive.RepairOptions{AcceptsStore: true, DeclaresLoss: true})
+		require.NoError(o.t, err)
+	}
+	command, err := o.View().UploadToArchive(ctx, writer, 0)
 	require.NoError(o.t, err)
 	o.Commit(command)
 }
@@ -40,12 +49,16 @@ func (o *origin) deleteEventsAndRestart(t *testing.T, config machine.Config, obj
 	o.uploadToArchive(t.Context(), config.Archive)
 	require.NoError(t, o.RaiseFloor(o.View().Position()))
 	require.NoError(t, o.DeleteFiles())
+	o.restartWithArchive(t, config, objects, isArchiveLost)
+}
+
+// restartWithArchive restarts hq with objects or with a new archive.
+func (o *origin) restartWithArchive(t *testing.T, config machine.Config, objects *objectstoretest.Memory, isArchiveLost bool) {
 	manifest := o.SaveCheckpoint()
 	require.NoError(t, o.Close())
 
 	if isArchiveLost {
 		objects = new(objectstoretest.Memory)
-		require.NoError(t, objects.Create(t.Context(), "new-archive", nil))
 	}
 	config = newArchivingConfig(t, config.FS, objects)
 	o.Node = machinetest.Open(t, config)
@@ -54,33 +67,72 @@ func (o *origin) deleteEventsAndRestart(t *testing.T, config machine.Config, obj
 	o.electLeader("hq/prices/")
 }
 
-// transferToNewSite deletes only unexported events of hq, restarts it, and returns the result of a new site's last transfer.
-func transferToNewSite(t *testing.T, isArchiveLost bool) (err error) {
-	fs, objects := vfs.NewMemory(), new(objectstoretest.Memory)
-	config := newArchivingConfig(t, fs, objects)
+// startOriginWithGap returns an hq that has deleted a job, an event of stream and unexported events, and that may then have lost its archive.
+func startOriginWithGap(t *testing.T, stream string, isArchiveLost bool) *origin {
+	objects := new(objectstoretest.Memory)
+	config := newArchivingConfig(t, vfs.NewMemory(), objects)
 	hq := newOrigin(t, config)
 	hq.electLeader("hq/prices/")
 	hq.commitPlans()
+	hq.appendEvents("hq/private/", 700)
+	hq.publishJob("site")
+	hq.commitAppends(hq.newAppend(stream))
 	hq.appendEvents("hq/private/", 3000)
 	hq.deleteEventsAndRestart(t, config, objects, isArchiveLost)
+	require.Equal(t, isArchiveLost, hq.View().HasGaps())
 	hq.commitAppends(hq.newAppend("hq/prices/today"))
+	return hq
+}
 
+func TestNewSiteGetsJobsAndLaterExportsAfterAGap(t *testing.T) {
+	for name, isArchiveLost := range map[string]bool{"kept archive": false, "new archive": true} {
+		t.Run(name, func(t *testing.T) {
+			hq := startOriginWithGap(t, "hq/private/old", isArchiveLost)
+			site := hq.newReceiver(machine.Config{Realm: "site"}, "first")
+			site.catchUp()
+			site.requireExported("hq/prices/today")
+			jobs, _ := readStream(site.Node, "hq/build/job/plan")
+			require.Len(t, jobs, 1)
+
+			// A transfer that is interrupted within the gap can continue.
+			copied, err := site.View().OpenSnapshot("hq")
+			require.NoError(t, err)
+			subscriber, err := copied.DescribeSubscriber("first", 600)
+			require.NoError(t, err)
+			own, err := hq.View().OpenSnapshot("hq")
+			require.NoError(t, err)
+			filter := own.NewFilter(export.Access{Remote: "site"}, subscriber, event.Mark{Position: 600})
+			_, err = filter.FindVerbatimEnd(own.End)
+			require.NoError(t, err)
+			isMatch, err := filter.MatchesFingerprint(subscriber.Fingerprint)
+			require.True(t, isMatch, err)
+			result, err := filter.Scan(eventlog.Range{First: 601, Last: own.End})
+			require.NoError(t, err)
+			require.Equal(t, own.End+1, result.Next)
+		})
+	}
+}
+
+func TestKnownIssueNewSiteGetsLaterExportsAfterAGapInAnExportedStream(t *testing.T) {
+	hq := startOriginWithGap(t, "hq/prices/old", true)
 	site := hq.newReceiver(machine.Config{Realm: "site"}, "first")
+	var err error
 	for range 3 { // The first transfer only subscribes.
 		hq.commitPlans()
 		err = site.transferLog()
 	}
-	require.Equal(t, err == nil, site.receivedStreams["hq/prices/today"], "transfer error: %v", err)
-	return err
-}
-
-func TestKnownIssueNewSiteGetsLaterExportsAfterANewArchive(t *testing.T) {
-	require.NoError(t, transferToNewSite(t, false))
-	err := transferToNewSite(t, true)
 	if err != nil {
-		require.ErrorContains(t, err, "from the archive")
+		require.ErrorContains(t, err, "hq/prices/old")
+		require.False(t, site.receivedStreams["hq/prices/today"])
 	}
-	knownissue.ExpectFailure(t, err == nil, "a filtered transfer starts at position 1, which only the lost archive had")
+	knownissue.ExpectFailure(t, err == nil, "a filtered copy cannot have a stream without its first events")
+
+	// The remedy is exports without that stream, and a site with another ID.
+	hq.electLeader("hq/prices/today")
+	site = hq.newReceiver(machine.Config{Realm: "site"}, "second")
+	site.catchUp()
+	site.requireExported("hq/prices/today")
+	site.requireRefused("hq/prices/old")
 }
 
 func TestWantForAPartitionWithLostEventsIsRefusedAndDelaysNoOtherGrant(t *testing.T) {
@@ -91,27 +143,27 @@ func TestWantForAPartitionWithLostEventsIsRefusedAndDelaysNoOtherGrant(t *testin
 			hq := newOrigin(t, config)
 			hq.electLeader("hq/prices/")
 			site := hq.newReceiver(siteConfig, "id")
-			hq.publishJob("site", "@hq/map/{area}")
-			hq.buildPartition("hq/map/old", "hq.0")
+			hq.publishJob("site", "@hq/map/{day}")
+			hq.buildPartition("hq/map/2026-01-01", "hq.0")
 			site.catchUp()
 			hq.appendEvents("hq/private/", 3000)
 			site.catchUp()
 			hq.deleteEventsAndRestart(t, config, objects, isArchiveLost)
 			site.exchange = nil
 
-			for _, name := range []string{"hq/map/old", "hq/map/new"} {
+			for _, name := range []string{"hq/map/2026-01-01", "hq/map/2027-01-01"} {
 				batch := model.NewBatch("site", name)
 				batch.CreateWant(path.Base(name), model.WantCreated{Partition: name})
 				site.Commit(machine.EncodeAppend(batch.Appends()))
 				hq.Mirror(site.Node, site.View().Position())
 				site.catchUp()
 			}
-			hq.buildPartition("hq/map/new", "hq.1")
+			hq.buildPartition("hq/map/2027-01-01", "hq.1")
 			site.catchUp()
-			site.requireExported("hq/build/partition/map/new")
-			require.Empty(t, hq.checkPartitions("site", "hq/map/new"))
+			site.requireExported("hq/build/partition/map/2027-01-01")
+			require.Empty(t, hq.checkPartitions("site", "hq/map/2027-01-01"))
 			if isArchiveLost {
-				require.Equal(t, api.CodePermissionDenied, hq.checkPartitions("site", "hq/map/old"))
+				require.Equal(t, api.CodePermissionDenied, hq.checkPartitions("site", "hq/map/2026-01-01"))
 			} else {
 				site.requireExported("hq/build/output/hq.0")
 			}

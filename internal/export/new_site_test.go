@@ -42,7 +42,7 @@ func TestLinkBytesOfANewSiteDoNotGrowWithTheDurationOfTheHiddenHistory(t *testin
 func TestNewSiteGetsTheGrantedStreamsAmongHiddenBlocks(t *testing.T) {
 	hq := newOrigin(t, machine.Config{})
 	hq.electLeader("hq/build/partition/map/")
-	for index, name := range []string{"hq/model", "hq/model", "hq/model-2", "hq/map/north"} {
+	for index, name := range []string{"hq/model", "hq/model", "hq/model-2", "hq/map/20270101"} {
 		hq.appendEvents("hq/employee/", 1200)
 		hq.buildPartition(name, fmt.Sprint("hq.", index))
 	}

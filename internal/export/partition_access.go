@@ -46,7 +46,7 @@ func (c *Config) ArePartitionsExported(own Snapshot, realm string, names []strin
 		return err == nil, err
 	}
 	selections, err := own.readSelections(realm)
-	if err != nil || len(selections) == 0 && (policy.IsLegacy(realm) || c.IsUpstream(realm)) {
+	if err != nil || len(selections) == 0 && c.IsUpstream(realm) {
 		return err == nil, err
 	}
 	published, err := own.readCatalog(own.End)
@@ -62,8 +62,9 @@ func (c *Config) ArePartitionsExported(own Snapshot, realm string, names []strin
 		}
 		if !isPermitted {
 			return false, cmp.Or(err, error(api.Errorf(api.CodePermissionDenied,
-				"realm %q does not export partition %q to realm %q; there, apply a job for realm %q with that input, or add a prefix of %q to the exports",
-				own.realm, name, realm, realm, stream)))
+				"realm %q does not export partition %q to realm %q; there, add a prefix of %q to the exports, "+
+					"or apply a job for realm %q with that input, whose variables must be times or the name of that realm",
+				own.realm, name, realm, stream, realm)))
 		}
 		if _, isLost := own.lostStreams.Load(stream); isLost {
 			if isCovered, err := matchAll(selections, (*selection).covers, stream); !isCovered {

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/log/eventlog"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
@@ -42,8 +43,12 @@ func (c *Config) NeedsPolicy() bool {
 type Snapshot struct {
 	*Log
 	End api.Position
+	// WatchedEnd is that of event.MirrorVersion.
+	WatchedEnd api.Position
 	// RemoteIndexEnd is how far other nodes have indexed a mirror whose end this node does not store.
 	RemoteIndexEnd api.Position
+	// Format is that of the realm that holds the log.
+	Format format.Version
 }
 
 // Planner decides what a realm's leader records about its exports. Its state is only a cache of
@@ -51,16 +56,26 @@ type Snapshot struct {
 // may fail, and several nodes may plan at once.
 type Planner struct {
 	config Config
-	// requestEnds has the position up to which the requests of each log have been read.
-	requestEnds map[*Log]api.Position
+	// requestScans has the search of each log for requests.
+	requestScans map[*Log]*requestScan
 	// requests have been read, but their effect is not in the own log yet.
 	requests []receivedRequest
 
 	// subscribers is sorted, and current at position subscribersEnd.
 	subscribers    []*subscriberState
 	subscribersEnd api.Position
-	// background is nil if each plan waits for all its reads.
-	background *backgroundSteps
+	// firstSteps plan the first selections.
+	firstSteps map[subscriber]*step[selectionPlan]
+
+	startTask func(func())
+	stepEnded chan struct{}
+	stepCount int
+}
+
+// requestScan has read the requests of one log up to end. The result of step continues it up to stepEnd.
+type requestScan struct {
+	end, stepEnd api.Position
+	step         *step[[]receivedRequest]
 }
 
 type receivedRequest struct {
@@ -82,13 +97,14 @@ type plan struct {
 	// firstSlot and slotCount describe the slots, which all backfills of the plan share.
 	firstSlot api.Version
 	slotCount int
-	// hasLateStep is true once a step of this plan has exceeded its timeout.
-	hasLateStep bool
 }
 
 // NewPlanner returns a Planner.
 func NewPlanner(config Config) *Planner {
-	return &Planner{config: config, requestEnds: map[*Log]api.Position{}}
+	return &Planner{
+		config: config, requestScans: map[*Log]*requestScan{}, firstSteps: map[subscriber]*step[selectionPlan]{},
+		startTask: func(task func()) { task() },
+	}
 }
 
 // Plan returns the next atomic append, which is empty if none is due. It may return one with an error,
@@ -179,19 +195,54 @@ func (s Snapshot) findIndexedEnd() api.Position {
 	return min(s.End, max(s.events.IndexEnd(), s.RemoteIndexEnd))
 }
 
-func (p *plan) readRequests(source Snapshot) error {
-	bounds := eventlog.Range{First: p.requestEnds[source.Log] + 1, Last: source.findIndexedEnd()}
-	var received []receivedRequest
-	err := source.visitSurvivingEvents(source.realm+subscribersName, bounds, func(stored api.Event) error {
-		if request := (Request{}); decodeRecord(stored, &request) == nil && request.validate() == nil {
-			received = append(received, receivedRequest{Request: request, server: source.realm})
-		}
-		return nil
-	})
-	if err == nil && bounds.First <= bounds.Last {
-		p.requests, p.requestEnds[source.Log] = append(p.requests, received...), bounds.Last
+// findUnexamined returns the indexed positions after examined that may have an event of a watched stream, or an empty
+// range that starts at the first such position.
+func (s Snapshot) findUnexamined(examined api.Position) eventlog.Range {
+	if examined >= s.WatchedEnd {
+		examined = max(examined, s.End)
 	}
-	return err
+	return eventlog.Range{First: examined + 1, Last: min(s.findIndexedEnd(), s.WatchedEnd)}
+}
+
+// readRequests adds the new requests of source to p.requests, or starts to read them.
+func (p *plan) readRequests(source Snapshot) error {
+	scan := p.requestScans[source.Log]
+	if scan == nil {
+		scan = &requestScan{}
+		p.requestScans[source.Log] = scan
+	}
+	err := p.collectRequests(scan)
+	bounds := source.findUnexamined(scan.end)
+	if scan.step != nil {
+		return err
+	}
+	scan.end = bounds.First - 1
+	if bounds.First <= bounds.Last {
+		scan.stepEnd = bounds.Last
+		scan.step = startStep(p.Planner, func(received *[]receivedRequest) (bool, error) {
+			err := source.visitSurvivingEvents(source.realm+subscribersName, bounds, func(stored api.Event) error {
+				if request := (Request{}); decodeRecord(stored, &request) == nil && request.validate() == nil {
+					*received = append(*received, receivedRequest{Request: request, server: source.realm})
+				}
+				return nil
+			})
+			return err == nil && len(*received) > 0, err
+		})
+	}
+	return errors.Join(err, p.collectRequests(scan))
+}
+
+func (p *plan) collectRequests(scan *requestScan) error {
+	ended := scan.step
+	if !ended.isReady() {
+		return nil
+	}
+	scan.step = nil
+	if ended.err == nil {
+		p.requests = append(p.requests, ended.result...)
+		scan.end = scan.stepEnd
+	}
+	return ended.err
 }
 
 func (p *plan) answerRequests() error {
@@ -227,6 +278,9 @@ func (p *plan) answerRequest(request receivedRequest) (isDone bool, err error) {
 	if request.Origin == p.own.realm {
 		stream := p.own.formatSelectionStream(request.subscriber())
 		isDone, err = p.own.hasStream(stream, p.own.End)
+		if isDone {
+			delete(p.firstSteps, request.subscriber())
+		}
 		isAllowed := p.policy.version != api.NoStream && p.servesOwnLog(request.server)
 		if isDone || err != nil || !isAllowed || p.isFull() || p.hasPart(stream) {
 			return isDone, err

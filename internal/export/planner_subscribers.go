@@ -1,12 +1,16 @@
 package export
 
 import (
+	"cmp"
+	"errors"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/bincodec"
 	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/log/eventlog"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
@@ -16,9 +20,10 @@ type subscriberState struct {
 	name subscriber
 	// current is nil while the first selection is planned.
 	current *selection
-	// scope is what the policy with version policyVersion gives the subscriber.
+	// scope is what the policy with version policyVersion gives the subscriber at the format scopeFormat.
 	scope         scope
 	policyVersion api.Version
+	scopeFormat   format.Version
 	// needs has the job and partition streams that may lack a grant. It accounts for the catalog
 	// with catalogVersion, and for mirror, the subscriber's own log, up to position examined.
 	needs          map[string]bool
@@ -29,7 +34,14 @@ type subscriberState struct {
 	// not be granted. Another catalog can permit it, so the mirror is then examined again from there.
 	firstRefusal api.Position
 	// step is nil unless an earlier plan has left one unfinished, which then owns needs.
-	step *subscriberStep
+	step *step[selectionPlan]
+}
+
+// selectionPlan is the result of a step for one subscriber, which works on a copy of its state. next is nil if no selection is due.
+type selectionPlan struct {
+	state  subscriberState
+	next   *selection
+	grants map[string]api.NewEvent
 }
 
 func newSubscriberState(name subscriber) *subscriberState {
@@ -44,23 +56,24 @@ func (s *subscriberState) findResumePosition() api.Position {
 	return s.examined
 }
 
-func (p *plan) refreshSubscribers() error {
-	floor := p.own.events.Checkpoint().Floor.Position
-	bounds := eventlog.Range{First: max(p.subscribersEnd, floor) + 1, Last: p.own.End}
-	changes, err := p.own.events.FindPrefixPositions(p.own.realm+selectionsName, bounds, 1, func(string) (bool, error) { return true, nil })
-	if len(changes) > 0 || p.subscribersEnd < floor {
-		err = p.loadSubscribers()
+// refreshSubscribers reads the selections that have changed since the last plan.
+func (p *plan) refreshSubscribers() (err error) {
+	var changed []subscriber
+	if floor := p.own.events.Checkpoint().Floor.Position; p.subscribersEnd == 0 || p.subscribersEnd < floor {
+		changed, err = p.own.listSubscribers("", p.own.End)
+	} else {
+		prefix := p.own.realm + selectionsName
+		_, err = p.own.events.FindPrefixPositions(prefix, eventlog.Range{First: p.subscribersEnd + 1, Last: p.own.End}, maxPlanEvents, func(stream string) (bool, error) {
+			changed = append(changed, subscriber(strings.Clone(strings.TrimPrefix(stream, prefix))))
+			return false, nil
+		})
 	}
-	if err == nil {
-		p.subscribersEnd = p.own.End
+	if err != nil {
+		return err
 	}
-	return err
-}
-
-func (p *plan) loadSubscribers() error {
-	names, err := p.own.listSubscribers("", p.own.End)
-	for index, name := range names {
-		if index == len(p.subscribers) || p.subscribers[index].name != name {
+	for _, name := range changed {
+		index, found := slices.BinarySearchFunc(p.subscribers, name, func(state *subscriberState, name subscriber) int { return cmp.Compare(state.name, name) })
+		if !found {
 			p.subscribers = slices.Insert(p.subscribers, index, newSubscriberState(name))
 		}
 		current, err := p.own.readLastSelection(name, p.own.End, p.subscribers[index].current)
@@ -69,17 +82,81 @@ func (p *plan) loadSubscribers() error {
 		}
 		p.subscribers[index].current = current
 	}
-	return err
+	p.subscribersEnd = p.own.End
+	return nil
+}
+
+// advanceSubscriber adds the subscriber's next selection, if one is due and needs no further read.
+func (p *plan) advanceSubscriber(state *subscriberState) error {
+	p.updateScope(state)
+	if current := state.current; p.isOutdated(state) {
+		// This needs no step, so a removed prefix ends at once, also while the subscriber's log is unreadable.
+		next := &selection{scope: state.scope, Examined: current.Examined, Backfill: current.planBackfill(&state.scope, nil)}
+		p.addSelection(state, current.version, next, nil)
+		return nil
+	}
+	isAdded, err := p.collectStep(state)
+	if isAdded || state.step != nil || !p.needsStep(state) {
+		return err
+	}
+	copied := *state
+	state.step = startStep(p.Planner, func(planned *selectionPlan) (_ bool, err error) {
+		planned.state = copied
+		planned.next, planned.grants, err = p.planNextSelection(&planned.state)
+		return planned.next != nil, err
+	})
+	_, stepErr := p.collectStep(state)
+	return errors.Join(err, stepErr)
+}
+
+// needsStep reports whether anything has changed that can give the subscriber another selection. It reads no log.
+func (p *plan) needsStep(state *subscriberState) bool {
+	mirror, isMirrored := p.mirrors[state.name.realm()]
+	switch {
+	case state.current.Backfill != nil || len(state.needs) > 0:
+		return true
+	case state.scope.hasPrefix(p.own.realm + "/"):
+		return false
+	case state.catalogVersion != p.catalog.version || isMirrored && state.mirror != mirror.Log:
+		return true
+	case !isMirrored:
+		return false
+	}
+	bounds := mirror.findUnexamined(state.examined)
+	state.examined = bounds.First - 1
+	return bounds.First <= bounds.Last
+}
+
+// collectStep clears state.step if that has ended. It adds the step's selection unless the last selection or the policy has changed since its start.
+func (p *plan) collectStep(state *subscriberState) (isAdded bool, _ error) {
+	ended := state.step
+	if !ended.isReady() {
+		return false, nil
+	}
+	planned := ended.result
+	isAdded = planned.next != nil && planned.state.current.version == state.current.version && planned.state.policyVersion == state.policyVersion
+	planned.state.current = state.current
+	*state = planned.state
+	p.updateScope(state)
+	if isAdded {
+		p.addSelection(state, state.current.version, planned.next, planned.grants)
+	}
+	return isAdded, ended.err
 }
 
 // updateScope brings state.scope up to date. It reads no log.
 func (p *plan) updateScope(state *subscriberState) {
+	if p.isCurrent(state) {
+		return
+	}
 	realm := state.name.realm()
-	if state.policyVersion != p.policy.version {
-		state.scope, state.policyVersion = scope{Prefixes: p.policy.Rules.ListPrefixes(realm)}, p.policy.version
-		for _, implied := range []scope{p.own.newSystemScope(state.name), p.own.newRequestScope(realm), {Streams: []string{p.own.realm + subscribersName + realm}}} {
-			state.scope = state.scope.unite(implied)
-		}
+	state.policyVersion, state.scopeFormat = p.policy.version, p.own.Format
+	state.scope = scope{Prefixes: p.policy.Rules.ListPrefixes(realm)}
+	for _, implied := range []scope{p.own.newSystemScope(state.name), p.own.newRequestScope(realm), {Streams: []string{p.own.realm + subscribersName + realm}}} {
+		state.scope = state.scope.unite(implied)
+	}
+	if p.own.Format >= format.V3 {
+		state.scope = state.scope.unite(scope{Prefixes: []string{p.own.realm + realmRecordsName}})
 	}
 }
 
@@ -104,7 +181,7 @@ func (p *plan) updateNeeds(state *subscriberState) error {
 	if state.mirror != mirror.Log {
 		state.mirror, state.examined, state.firstRefusal = mirror.Log, state.current.findExamined(mirror), 0
 	}
-	bounds := eventlog.Range{First: state.examined + 1, Last: mirror.findIndexedEnd()}
+	bounds := mirror.findUnexamined(state.examined)
 	if bounds.First > bounds.Last {
 		return nil
 	}
@@ -153,7 +230,9 @@ func (p *plan) listNewGrants(state *subscriberState) (map[string]api.NewEvent, e
 			return grants, err
 		}
 		// Its backfill would never end, and later grants would wait for it. It stays in needs, in case the objects are copied back.
-		if state.current != nil && !granted.Seal && p.own.updateLostStream(stream, p.own.End) {
+		// A first selection gets the lost events of a job from the checkpoint, but not the outputs of a partition.
+		kind, _ := p.own.splitBuildStream(stream)
+		if (state.current != nil || kind == model.KindPartition) && !granted.Seal && p.own.updateLostStream(stream, p.own.End) {
 			continue
 		}
 		grants[grantStream] = granted
@@ -161,15 +240,40 @@ func (p *plan) listNewGrants(state *subscriberState) (map[string]api.NewEvent, e
 	return grants, nil
 }
 
+// addSubscriber adds the first selection of request, or starts to plan it.
 func (p *plan) addSubscriber(request Request) error {
-	state := newSubscriberState(request.subscriber())
+	name := request.subscriber()
+	if previous := p.firstSteps[name]; previous == nil || previous.isReady() && !p.isCurrent(&previous.result.state) {
+		p.firstSteps[name] = startStep(p.Planner, func(planned *selectionPlan) (_ bool, err error) {
+			planned.state = *newSubscriberState(name)
+			planned.next, planned.grants, err = p.planFirstSelection(&planned.state, request)
+			return planned.next != nil, err
+		})
+	}
+	ended := p.firstSteps[name]
+	if !ended.isReady() {
+		return nil
+	}
+	delete(p.firstSteps, name)
+	if planned := ended.result; planned.next != nil {
+		p.addSelection(&planned.state, api.NoStream, planned.next, planned.grants)
+	}
+	return ended.err
+}
+
+// isCurrent reports whether state.scope is up to date.
+func (p *plan) isCurrent(state *subscriberState) bool {
+	return state.policyVersion == p.policy.version && state.scopeFormat == p.own.Format
+}
+
+// planFirstSelection does not modify p. It returns a selection also if the subscriber's log is unreadable.
+func (p *plan) planFirstSelection(state *subscriberState, request Request) (_ *selection, grants map[string]api.NewEvent, err error) {
 	needsErr := p.updateNeeds(state)
-	grants, err := p.listNewGrants(state)
-	if err != nil {
-		return err
+	if grants, err = p.listNewGrants(state); err != nil {
+		return nil, nil, err
 	}
 	if isLost, err := p.own.hasLostUntimedEnd(request); err != nil {
-		return err
+		return nil, nil, err
 	} else if isLost {
 		request.UntimedEnd, request.NeedsBackfill = 0, true
 	}
@@ -178,21 +282,19 @@ func (p *plan) addSubscriber(request Request) error {
 		first.Backfill = &backfill{Covered: p.own.newSystemScope(state.name)}
 	}
 	state.markExamined(&first, grants)
-	p.addSelection(state, api.NoStream, &first, grants)
-	return needsErr
+	return &first, grants, needsErr
 }
 
-// planNextSelection returns the subscriber's next selection, or nil if none is due. It does not modify p. A changed scope
-// applies at once, also if the subscriber's log is unreadable. New grants wait for a backfill, which they would restart.
+// planNextSelection returns the next selection with the same scope, or nil if none is due. It does not modify p.
+// New grants wait for a backfill, which they would restart.
 func (p *plan) planNextSelection(state *subscriberState) (_ *selection, grants map[string]api.NewEvent, err error) {
 	needsErr := p.updateNeeds(state)
 	current, next := state.current, selection{scope: state.scope, Examined: state.current.Examined}
-	hasSameScope := current.equals(&next.scope)
-	if hasSameScope && current.Backfill != nil {
+	if current.Backfill != nil {
 		next.Backfill, err = current.planNextRound(p.own.End)
 	} else {
 		grants, err = p.listNewGrants(state)
-		if err == nil && hasSameScope && len(grants) == 0 {
+		if err == nil && len(grants) == 0 {
 			return nil, nil, needsErr
 		}
 		next.Backfill = current.planBackfill(&next.scope, grants)
@@ -235,5 +337,16 @@ func (p *plan) addSelection(state *subscriberState, expected api.Version, next *
 	if next.Backfill != nil {
 		next.Backfill.FirstSlot, p.slotCount = p.firstSlot, max(p.slotCount, next.Backfill.SlotCount)
 	}
-	p.addRecord(p.own.formatSelectionStream(state.name), expected, api.NewEvent{Type: "StreamsSelected", Data: model.Encode(next)})
+	next.redactsRecords = p.needsRedactedRecords(&next.scope)
+	p.addRecord(p.own.formatSelectionStream(state.name), expected, api.NewEvent{Type: "StreamsSelected", Data: next.encode()})
+}
+
+// needsRedactedRecords reports whether the realm can hide the inputs of the records in streams, and has any to hide.
+func (p *plan) needsRedactedRecords(streams *scope) bool {
+	return p.own.Format >= format.V3 && !streams.hasPrefix(model.KindPartition.Stream(p.own.realm, ""))
+}
+
+// isOutdated reports whether the last selection of the subscriber sends other streams or fields than the policy allows.
+func (p *plan) isOutdated(state *subscriberState) bool {
+	return !state.current.equals(&state.scope) || p.needsRedactedRecords(&state.scope) && !state.current.redactsRecords
 }

@@ -10,13 +10,13 @@ import (
 type Policy struct {
 	Rules api.PrefixRules `json:"rules"`
 	// Legacy lists the realms that were linked before the first policy and have not subscribed
-	// since. They may have format version 1, which cannot store a filtered log.
+	// since. Their copies continue with the part that they have received unfiltered.
 	Legacy []string `json:"legacy,omitempty"`
 
 	version api.Version
 }
 
-// IsLegacy reports whether realm gets whole logs for lack of support for filtered ones. Without a policy, any realm does.
+// IsLegacy reports whether realm may have an unfiltered prefix of the log. Without a policy, any realm may.
 func (p *Policy) IsLegacy(realm string) bool { return p == nil || slices.Contains(p.Legacy, realm) }
 
 // HasEverRestricted reports whether a policy up to position limit exports less than the whole log to realm.

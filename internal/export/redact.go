@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
@@ -25,6 +26,11 @@ func decodeField[T any](fields object, key string) (value T) {
 func (s *selection) redactEvent(stored *api.Event) (err error) {
 	var redact func(*api.Event, object) (object, error)
 	switch kind, _ := s.log.splitBuildStream(stored.Stream); {
+	case strings.HasPrefix(stored.Stream[len(s.log.realm):], selectionsName):
+		stored.Data, _ = unwrapSelection(stored.Data)
+		return nil
+	case kind == model.KindPartition && s.redactsRecords:
+		return s.redactRecord(stored)
 	case kind == model.KindTaint && stored.Type == model.TypeTaintAdvanced:
 		return s.redactTaintStep(stored)
 	case kind != model.KindJob && kind != model.KindScheduler || s.hasPrefix(stored.Stream):
@@ -33,7 +39,11 @@ func (s *selection) redactEvent(stored *api.Event) (err error) {
 		redact = s.redactCatalog
 	case kind == model.KindJob:
 		if !s.appliesHere(stored) {
-			stored.Type, stored.Data, stored.Metadata = model.TypeJobDeleted, model.Encode(model.Empty{}), nil
+			stored.Data, stored.Metadata = model.Encode(model.Empty{}), nil
+			// The subscriber may run the main definition.
+			if stored.Type != model.TypeCanaryDefined {
+				stored.Type = model.TypeJobDeleted
+			}
 		}
 		return nil
 	case stored.Stream == model.InvalidationStream(s.log.realm):
@@ -50,27 +60,42 @@ func (s *selection) redactEvent(stored *api.Event) (err error) {
 
 // appliesHere reports whether stored defines a job that the subscriber runs.
 func (s *selection) appliesHere(stored *api.Event) bool {
-	var job struct{ Realms []string }
-	return model.IsJobDefinition(stored.Type) && decodeRecord(*stored, &job) == nil && api.MatchRealm(job.Realms, s.subscriber.realm())
+	var job struct {
+		Realms       []string
+		CanaryRealms []string `json:"canary_realms"`
+	}
+	if decodeRecord(*stored, &job) != nil || !api.MatchRealm(job.Realms, s.subscriber.realm()) {
+		return false
+	}
+	return model.IsJobDefinition(stored.Type) || stored.Type == model.TypeCanaryDefined && api.MatchRealm(job.CanaryRealms, s.subscriber.realm())
 }
 
 func (s *selection) redactCatalog(stored *api.Event, fields object) (object, error) {
-	jobs := map[string]api.Version{}
-	for name, version := range decodeField[map[string]api.Version](fields, "jobs") {
-		definition, _, err := s.log.newReader(stored.Position).ReadEvent(model.KindJob.Stream(s.log.realm, name), version)
-		if err != nil {
-			return nil, err
+	redacted := object{}
+	for _, key := range []string{"jobs", "canaries"} {
+		versions := map[string]api.Version{}
+		for name, version := range decodeField[map[string]api.Version](fields, key) {
+			definition, _, err := s.log.newReader(stored.Position).ReadEvent(model.KindJob.Stream(s.log.realm, name), version)
+			if err != nil {
+				return nil, err
+			}
+			if s.appliesHere(&definition) {
+				versions[name] = version
+			}
 		}
-		if s.appliesHere(&definition) {
-			jobs[name] = version
+		if len(versions) > 0 || key == "jobs" {
+			redacted[key] = model.Encode(versions)
 		}
 	}
-	return object{"jobs": model.Encode(jobs)}, nil
+	return redacted, nil
 }
 
 // redactInvalidation keeps every run ID, because the origin learns only later what a realm has consumed from an earlier selection.
 func (s *selection) redactInvalidation(_ *api.Event, fields object) (object, error) {
 	redacted := object{"no_rebuild": model.Encode(decodeField[bool](fields, "no_rebuild"))}
+	if cause := decodeField[string](fields, "cause"); cause != "" {
+		redacted["cause"] = model.Encode(cause)
+	}
 	instances := decodeField[[]object](fields, "instances")
 	for index, instance := range instances {
 		isSelected, err := s.selects(model.PartitionStream(decodeField[string](instance, "partition")))
@@ -78,13 +103,30 @@ func (s *selection) redactInvalidation(_ *api.Event, fields object) (object, err
 			return nil, err
 		}
 		if isSelected {
-			redacted["reason"] = model.Encode(decodeField[string](fields, "reason"))
+			redacted["reason"] = model.Encode(s.redactReason(decodeField[string](fields, "reason")))
 		} else {
 			instances[index] = object{"run_id": model.Encode(decodeField[string](instance, "run_id"))}
 		}
 	}
 	redacted["instances"] = model.Encode(instances)
 	return redacted, nil
+}
+
+// publicReasons name no partition and no realm. A realm of format version 2 learns the cause of a taint only from its reason.
+var publicReasons = []string{
+	"stale partitions have been rebuilt",
+	"stale partitions are rebuilt; their streams below build/stale/ have the cause",
+	"the output is lost, and a consumer needs it",
+	"its tick fired while the realm clock was ahead",
+	"it was built for a tick that fired while a realm clock was ahead",
+}
+
+// redactReason replaces free text, because the taint that has reached a selected partition can be that of a hidden one.
+func (s *selection) redactReason(reason string) string {
+	if !s.redactsRecords || reason == "" || slices.Contains(publicReasons, reason) {
+		return reason
+	}
+	return "realm " + s.log.realm + " has the reason"
 }
 
 func (s *selection) redactMirrors(_ *api.Event, fields object) (object, error) {

@@ -3,9 +3,11 @@ package export
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"encoding/json"
 	"strings"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
 
 // subscriber is REALM/ID.
@@ -33,10 +35,31 @@ type selection struct {
 	// Examined ends the part of the subscriber's own log whose needs the grants cover.
 	Examined []byte `json:"examined,omitempty"`
 
+	// redactsRecords is true if the records of partitions are sent without their hidden inputs. It needs format version 3.
+	redactsRecords bool
+
 	log        *Log
 	subscriber subscriber
 	version    api.Version
 	position   api.Position
+}
+
+// encode wraps a selection with redactsRecords in an array. A node of format version 2 cannot decode that, so it refuses
+// to send a copy that would differ from that of other nodes. The subscriber gets it unwrapped, and may have any version.
+func (s *selection) encode() []byte {
+	if s.redactsRecords {
+		return model.Encode([]*selection{s})
+	}
+	return model.Encode(s)
+}
+
+// unwrapSelection returns the object in a result of selection.encode.
+func unwrapSelection(data []byte) (_ []byte, isWrapped bool) {
+	var wrapped []json.RawMessage
+	if json.Unmarshal(data, &wrapped) != nil || len(wrapped) != 1 {
+		return data, false
+	}
+	return wrapped[0], true
 }
 
 // grant is the data of the event of a grant.
@@ -63,10 +86,14 @@ func (l *Log) newSystemScope(name subscriber) scope {
 }
 
 // readSelection returns the selection with the given version, which must exist at limit.
-func (l *Log) readSelection(name subscriber, version api.Version, limit api.Position) (s *selection, err error) {
-	s = &selection{log: l, subscriber: name, version: version}
-	s.position, err = l.readRecord(l.formatSelectionStream(name), version, limit, s)
-	return s, err
+func (l *Log) readSelection(name subscriber, version api.Version, limit api.Position) (*selection, error) {
+	stored, _, err := l.newReader(limit).ReadEvent(l.formatSelectionStream(name), version)
+	s := &selection{log: l, subscriber: name, version: version, position: stored.Position}
+	if err != nil {
+		return s, err
+	}
+	stored.Data, s.redactsRecords = unwrapSelection(stored.Data)
+	return s, decodeRecord(stored, s)
 }
 
 // readLastSelection returns the last selection up to position limit, or nil. That may be cached, unless it is nil.

@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/base/knownissue"
 	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/export"
 	"github.com/kolvana/realmlog/internal/objectstore/objectstoretest"
@@ -39,9 +38,9 @@ type slowArchiveFixture struct {
 	logError      func(...any)
 	others        []*receiver
 	// requestDelay is the time.Duration of each request to the archive. From archiveRequestTimeout on, the request fails.
-	requestDelay  atomic.Int64
-	tasks         sync.WaitGroup
-	lateStepEnded <-chan struct{}
+	requestDelay atomic.Int64
+	tasks        sync.WaitGroup
+	stepEnded    <-chan struct{}
 }
 
 const archivedPartitionCount = 12
@@ -50,7 +49,7 @@ const archivedPartitionCount = 12
 func runWithSlowArchive(t *testing.T, requestDelay time.Duration, test func(t *testing.T, hq *slowArchiveFixture)) {
 	runWithIdleSites(t, requestDelay, 0, func(t *testing.T, hq *slowArchiveFixture) {
 		for index := range archivedPartitionCount {
-			hq.first.sendWant(fmt.Sprint("hq/map/old-", index))
+			hq.first.sendWant(formatMapPartition(2026, index))
 		}
 		test(t, hq)
 	})
@@ -65,9 +64,9 @@ func runWithIdleSites(t *testing.T, requestDelay time.Duration, otherSiteCount i
 		defer hq.tasks.Wait()
 		hq.electLeader("hq/prices/")
 		hq.first, hq.second = hq.newReceiver(machine.Config{Realm: "site-01"}, "first"), hq.newReceiver(machine.Config{Realm: "site-02"}, "second")
-		hq.publishJob("site-*", "@hq/map/{area}")
+		hq.publishJob("site-*", "@hq/map/{day}")
 		for index := range archivedPartitionCount {
-			hq.buildPartition(fmt.Sprint("hq/map/old-", index), fmt.Sprint("hq.", index))
+			hq.buildPartition(formatMapPartition(2026, index), fmt.Sprint("hq.", index))
 		}
 		hq.first.catchUp()
 		hq.second.catchUp()
@@ -79,7 +78,7 @@ func runWithIdleSites(t *testing.T, requestDelay time.Duration, otherSiteCount i
 		hq.deleteEventsAndRestart(t, config, objects, false)
 		hq.first.exchange = nil // The restart has ended its transfer.
 		// This grant caches the archive's metadata, so that the next new partition needs no request.
-		hq.second.sendWant("hq/map/before-stall")
+		hq.second.sendWant("hq/map/2025-01-01")
 		hq.commitPlans()
 
 		hq.requestDelay.Store(int64(requestDelay))
@@ -91,29 +90,32 @@ func runWithIdleSites(t *testing.T, requestDelay time.Duration, otherSiteCount i
 			}
 			return run()
 		}
-		hq.lateStepEnded = hq.planner.EnableBackgroundSteps(hq.tasks.Go)
+		hq.stepEnded = hq.planner.EnableBackgroundSteps(hq.tasks.Go)
 		test(t, hq)
 	})
 }
 
-// planUntil commits plans until isDone, and returns the elapsed time. After an empty plan it waits for the end of a late step.
+// planUntil commits plans until isDone, and returns the elapsed time. After an empty plan it waits for a result, or for a second.
 func (f *slowArchiveFixture) planUntil(isDone func() bool) time.Duration {
 	start := time.Now()
-	for range 20 {
+	for range 200 {
 		// A plan can have both an error for site-01 and the grant of site-02.
 		appends, err := f.planner.Plan(f.openSnapshot("hq"), f.openMirrors(), true)
 		if err != nil {
 			f.logError("plan error:", err)
 		}
 		if len(appends) == 0 {
-			<-f.lateStepEnded
+			select {
+			case <-f.stepEnded:
+			case <-time.After(time.Second):
+			}
 			continue
 		}
 		if f.commitAppends(appends); isDone() {
 			return time.Since(start)
 		}
 	}
-	require.FailNow(f.t, "isDone is false after 20 plans")
+	require.FailNow(f.t, "isDone is false after 200 plans")
 	return 0
 }
 
@@ -128,67 +130,71 @@ func (f *slowArchiveFixture) planUntilExported(realm, name string) time.Duration
 
 func TestStalledArchiveDelaysNoGrantOfAnotherSite(t *testing.T) {
 	runWithIdleSites(t, archiveRequestTimeout, 0, func(t *testing.T, hq *slowArchiveFixture) {
-		hq.second.sendWant("hq/map/new")
-		require.Zero(t, hq.planUntilExported("site-02", "hq/map/new"), "the grant of a new partition must need no archive request")
+		hq.second.sendWant("hq/map/2024-01-01")
+		require.Zero(t, hq.planUntilExported("site-02", "hq/map/2024-01-01"), "the grant of a new partition must need no archive request")
 	})
 	runWithSlowArchive(t, archiveRequestTimeout, func(t *testing.T, hq *slowArchiveFixture) {
 		// The stall outlasts the steps for the grants of site-01, and several for their backfill.
 		for index := range 30 {
-			name := fmt.Sprint("hq/map/new-", index)
+			name := formatMapPartition(2027, index)
 			hq.second.sendWant(name)
-			require.Less(t, hq.planUntilExported("site-02", name), time.Second)
+			require.Zero(t, hq.planUntilExported("site-02", name))
 			time.Sleep(archiveRequestTimeout)
 		}
 		hq.requestDelay.Store(0)
-		hq.planUntilExported("site-01", "hq/map/old-0")
+		hq.planUntilExported("site-01", "hq/map/2026-01-01")
 		hq.first.catchUp()
 		for index := range archivedPartitionCount {
-			hq.first.requireExported(model.PartitionStream(fmt.Sprint("hq/map/old-", index)))
+			hq.first.requireExported(model.PartitionStream(formatMapPartition(2026, index)))
 		}
 	})
 }
 
 func TestSlowArchiveYieldsTheGrantsOfArchivedPartitions(t *testing.T) {
 	runWithSlowArchive(t, time.Second, func(_ *testing.T, hq *slowArchiveFixture) {
-		hq.planUntilExported("site-01", "hq/map/old-0")
+		hq.planUntilExported("site-01", "hq/map/2026-01-01")
 		hq.first.catchUp()
-		hq.first.requireExported(model.PartitionStream("hq/map/old-0"))
+		hq.first.requireExported(model.PartitionStream("hq/map/2026-01-01"))
 	})
 }
 
 func TestStalledArchiveDelaysNoRemovalOfAPrefix(t *testing.T) {
 	runWithSlowArchive(t, archiveRequestTimeout, func(t *testing.T, hq *slowArchiveFixture) {
 		hq.electLeader()
-		hq.lateStepEnded = hq.planner.EnableBackgroundSteps(hq.tasks.Go)
+		hq.stepEnded = hq.planner.EnableBackgroundSteps(hq.tasks.Go)
 		planCount := 0
 		require.Less(t, hq.planUntil(func() bool { planCount++; return planCount == 2 }), time.Second, "the policy, and then the selections")
 		hq.appendEvents("hq/prices/", 1)
 		hq.requestDelay.Store(0)
-		hq.planUntilExported("site-01", "hq/map/old-0")
+		hq.planUntilExported("site-01", "hq/map/2026-01-01")
 		hq.first.catchUp()
 		require.Zero(t, hq.first.countStored("hq/prices/0"))
 	})
 }
 
-func TestKnownIssueArchiveReadsOfManySitesDelayNoGrantOfAnotherSite(t *testing.T) {
+func TestArchiveReadsOfManySitesDelayNoGrantOfAnotherSite(t *testing.T) {
 	runWithIdleSites(t, archiveRequestTimeout, 65, func(t *testing.T, hq *slowArchiveFixture) {
 		for _, site := range hq.others {
-			site.sendWant("hq/map/old-0")
+			site.sendWant("hq/map/2026-01-01")
 		}
-		hq.second.sendWant("hq/map/new")
-		delay := hq.planUntilExported("site-02", "hq/map/new")
+		hq.second.sendWant("hq/map/2024-01-01")
+		delay := hq.planUntilExported("site-02", "hq/map/2024-01-01")
 		hq.requestDelay.Store(0)
-		knownissue.ExpectFailure(t, delay < archiveRequestTimeout/2, fmt.Sprintf("beyond 64 late steps a plan waits for each step, which delays the grant by %v", delay))
+		require.Zero(t, delay)
 	})
 }
 
-func TestKnownIssueArchiveReadsOfAFirstSelectionDelayNoGrantOfAnotherSite(t *testing.T) {
+func TestArchiveReadsOfAFirstSelectionDelayNoGrantOfAnotherSite(t *testing.T) {
 	runWithIdleSites(t, archiveRequestTimeout, 0, func(t *testing.T, hq *slowArchiveFixture) {
 		// The request dates from a position that is now only in the archive.
 		hq.commitAppends([]api.StreamAppend{export.NewRequestAppend("hq", export.Request{Origin: "hq", Realm: "site-03", ID: "third", UntimedEnd: 100})})
-		hq.second.sendWant("hq/map/new")
-		delay := hq.planUntilExported("site-02", "hq/map/new")
+		hq.second.sendWant("hq/map/2024-01-01")
+		delay := hq.planUntilExported("site-02", "hq/map/2024-01-01")
 		hq.requestDelay.Store(0)
-		knownissue.ExpectFailure(t, delay < archiveRequestTimeout/2, fmt.Sprintf("a first selection is planned without a timeout, which delays the grant by %v", delay))
+		require.Zero(t, delay)
 	})
+}
+
+func formatMapPartition(year, dayIndex int) string {
+	return "hq/map/" + time.Date(year, time.January, 1+dayIndex, 0, 0, 0, 0, time.UTC).Format(time.DateOnly)
 }

@@ -61,7 +61,7 @@ func (d CertificateDirectory) CheckOwner() error {
 // CA: a fleet would replace the keys in its directory, and issue certificates that its nodes trust.
 func (d CertificateDirectory) Prepare() error {
 	if _, err := os.Stat(d.PasswordPath()); err == nil {
-		return nil
+		return d.allowIntermediates()
 	}
 	if _, err := certs.CreateIssuer(string(d)); err != nil {
 		return fmt.Errorf("a local fleet needs its own CA, so use another directory: %w", err)
@@ -81,6 +81,15 @@ func (d CertificateDirectory) Prepare() error {
 	return auth.WriteSecret(d.PasswordPath(), password)
 }
 
+// allowIntermediates updates the CA of a fleet that an earlier release has created.
+func (d CertificateDirectory) allowIntermediates() error {
+	issuer, err := certs.OpenIssuer(string(d))
+	if err == nil {
+		_, err = issuer.AllowIntermediates()
+	}
+	return err
+}
+
 // IssueCertificate writes a new certificate and key for subject.
 func (d CertificateDirectory) IssueCertificate(subject certs.Subject, hosts ...string) (certs.Files, error) {
 	issuer, err := certs.OpenIssuer(string(d))
@@ -90,16 +99,31 @@ func (d CertificateDirectory) IssueCertificate(subject certs.Subject, hosts ...s
 	return issuer.Issue(subject, hosts, certs.DefaultValidity)
 }
 
-// secureNode issues the certificate of a node and adds it to config.
-func (d CertificateDirectory) secureNode(config *node.Config) error {
-	host, _, err := net.SplitHostPort(config.LocalMember().GRPCAddress)
-	if err != nil || d == "" {
-		return err
+// IssueNodeFiles issues the certificate of a node. It returns nil for a fleet without TLS.
+func (d CertificateDirectory) IssueNodeFiles(realm, nodeName string, hosts ...string) (*auth.TLSFiles, error) {
+	if d == "" {
+		return nil, nil
 	}
-	files, err := d.IssueCertificate(certs.Subject{Realm: config.Realm, Kind: certs.KindNode, Name: config.Node}, host, "localhost")
-	config.TLS = &auth.TLSFiles{CA: d.locateFile(certs.CAFileName), Certificate: files.Certificate, Key: files.Key}
-	config.UsersFile = d.UsersPath()
+	files, err := d.IssueCertificate(certs.Subject{Realm: realm, Kind: certs.KindNode, Name: nodeName}, hosts...)
+	return &auth.TLSFiles{CA: d.locateFile(certs.CAFileName), Certificate: files.Certificate, Key: files.Key}, err
+}
+
+// secureNode issues the certificate of a node and adds it to config.
+func (d CertificateDirectory) secureNode(config *node.Config) (err error) {
+	if d != "" {
+		config.TLS, err = d.issueLocalNodeFiles(config.Realm, config)
+		config.UsersFile = d.UsersPath()
+	}
 	return err
+}
+
+// issueLocalNodeFiles is IssueNodeFiles for the name and address of the node of config.
+func (d CertificateDirectory) issueLocalNodeFiles(realm string, config *node.Config) (*auth.TLSFiles, error) {
+	host, _, err := net.SplitHostPort(config.LocalMember().GRPCAddress)
+	if err != nil {
+		return nil, err
+	}
+	return d.IssueNodeFiles(realm, config.Node, host, "localhost")
 }
 
 // secureWorkers issues the certificates of the workers and jobs of realm, and returns the flags that name them.

@@ -12,10 +12,12 @@ type Description struct {
 
 // RealmDescription lists the processes of a realm.
 type RealmDescription struct {
-	Name       string               `json:"name"`
-	Nodes      []NodeDescription    `json:"nodes"`
-	SpareNodes []NodeDescription    `json:"spare_nodes,omitempty"`
-	Workers    []ProcessDescription `json:"workers"`
+	Name string `json:"name"`
+	// ServedRealm is set while the running nodes of a data centre serve another realm than Name, after a promotion.
+	ServedRealm string               `json:"served_realm,omitempty"`
+	Nodes       []NodeDescription    `json:"nodes"`
+	SpareNodes  []NodeDescription    `json:"spare_nodes,omitempty"`
+	Workers     []ProcessDescription `json:"workers"`
 }
 
 // ProcessDescription describes a node or a worker.
@@ -33,6 +35,8 @@ type NodeDescription struct {
 	HTTPAddress   string `json:"http_address"`
 	GRPCAddress   string `json:"grpc_address"`
 	PeerAddress   string `json:"peer_address"`
+	MQTTAddress   string `json:"mqtt_address,omitempty"`
+	KafkaAddress  string `json:"kafka_address,omitempty"`
 	DataDirectory string `json:"data_dir"`
 	ConfigPath    string `json:"config_file"`
 }
@@ -53,11 +57,14 @@ func (f *Fleet) Describe() Description {
 			description.Links = append(description.Links, LinkDescription{Name: uplink.name, From: realm.Name, To: uplink.realm})
 		}
 	}
+	if f.options.HasStandby {
+		description.Links = append(description.Links, LinkDescription{Name: Standby, From: Standby, To: HQ})
+	}
 	return description
 }
 
 func describeRealm(realm *Realm) RealmDescription {
-	description := RealmDescription{Name: realm.Name, Nodes: describeNodes(realm.Nodes), SpareNodes: describeNodes(realm.SpareNodes), Workers: []ProcessDescription{}}
+	description := RealmDescription{Name: realm.Name, ServedRealm: realm.findChangedRole(), Nodes: describeNodes(realm.Nodes), SpareNodes: describeNodes(realm.SpareNodes), Workers: []ProcessDescription{}}
 	for _, worker := range realm.Workers {
 		description.Workers = append(description.Workers, describeProcess(worker.Process))
 	}
@@ -71,6 +78,8 @@ func describeNodes(nodes []*Node) (descriptions []NodeDescription) {
 			HTTPAddress:        node.HTTPAddress,
 			GRPCAddress:        node.GRPCAddress,
 			PeerAddress:        node.PeerAddress,
+			MQTTAddress:        node.MQTTAddress,
+			KafkaAddress:       node.KafkaAddress,
 			DataDirectory:      node.DataDirectory,
 			ConfigPath:         node.ConfigPath,
 		})

@@ -71,7 +71,11 @@ func (f *Fleet) provisionRealms() (err error) {
 	if f.options.HQNodes > 0 {
 		names = append(names, HQ)
 	}
-	f.realms, err = f.provisioner.provisionRealms(append(names, f.options.listSiteNames()...))
+	names = append(names, f.options.listSiteNames()...)
+	if f.options.HasStandby {
+		names = append(names, Standby)
+	}
+	f.realms, err = f.provisioner.provisionRealms(names)
 	return err
 }
 
@@ -133,16 +137,16 @@ func (f *Fleet) Close(gracePeriod time.Duration) {
 // Directory returns the absolute path of Options.Directory.
 func (f *Fleet) Directory() string { return f.options.Directory }
 
-// Realms returns headquarters, if there is one, and then the sites.
+// Realms returns headquarters, if there is one, and then the other realms.
 func (f *Fleet) Realms() []*Realm {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return slices.Clone(f.realms)
 }
 
-// Sites returns all realms except headquarters.
+// Sites returns all realms except headquarters and its standby.
 func (f *Fleet) Sites() []*Realm {
-	return slices.DeleteFunc(f.Realms(), func(realm *Realm) bool { return realm.Name == HQ })
+	return slices.DeleteFunc(f.Realms(), func(realm *Realm) bool { return isDataCentre(realm.Name) })
 }
 
 // Nodes returns the nodes of all realms, including spare nodes.
@@ -184,13 +188,13 @@ func (f *Fleet) FindProcess(name string) (*Process, error) {
 }
 
 // FindLink returns a link, or a not_found error. The parameter name is a site for
-// its uplink, FROM:TO for a direct link, or, with Options.ProxyPeers, a worker.
+// its uplink, Standby for the link between the data centres, FROM:TO for a direct link, or, with Options.ProxyPeers, a worker.
 func (f *Fleet) FindLink(name string) (*linkproxy.Link, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	link, found := f.provisioner.namedLinks[name]
 	if !found {
-		return nil, api.Errorf(api.CodeNotFound, "the fleet has no link %.130q; a link is named SITE, FROM:TO or, with --proxy-peers, WORKER", name)
+		return nil, api.Errorf(api.CodeNotFound, "the fleet has no link %.130q; a link is named SITE, standby, FROM:TO or, with --proxy-peers, WORKER", name)
 	}
 	return link, nil
 }

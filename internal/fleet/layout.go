@@ -27,7 +27,8 @@ type layout struct {
 	Ports        map[string][]nodePorts `json:"ports"`
 	Bootstrapped map[string]bool        `json:"founded"`
 	// HQExports is kept so that resuming without the option does not export everything.
-	HQExports []string `json:"hq_exports,omitzero"`
+	HQExports        []string `json:"hq_exports,omitzero"`
+	PriorityPrefixes []string `json:"priority_prefixes,omitempty"`
 	// ArchiveURL is kept because the nodes may have deleted what that archive has.
 	ArchiveURL string `json:"archive_url,omitempty"`
 }
@@ -38,6 +39,9 @@ type nodePorts struct {
 	Peer int `json:"peer"`
 	// Link is 0 for a node that has never accepted links.
 	Link int `json:"link,omitempty"`
+	// MQTT and Kafka are 0 for a node that has never served the protocol.
+	MQTT  int `json:"mqtt,omitempty"`
+	Kafka int `json:"kafka,omitempty"`
 }
 
 // ReadShape returns the shape of the fleet in directory, if there is one.
@@ -83,10 +87,13 @@ func (l *layout) resume(shape Shape, reserver *portReserver) error {
 		return fmt.Errorf("the directory holds a fleet with --sites %d --nodes %d --hq-nodes %d --hq-storage-nodes %d, which can only gain sites; use these values or another --data-dir",
 			saved.Sites, saved.Nodes, saved.HQNodes, saved.HQStorageNodes)
 	}
+	if saved.HasStandby && !shape.HasStandby {
+		return errors.New("the directory holds a fleet with --standby, whose nodes may serve headquarters; keep that flag or use another --data-dir")
+	}
 	l.Shape = shape
 	for realm, nodes := range l.Ports {
 		for _, ports := range nodes {
-			for _, port := range []int{ports.HTTP, ports.GRPC, ports.Peer, ports.Link} {
+			for _, port := range []int{ports.HTTP, ports.GRPC, ports.Peer, ports.Link, ports.MQTT, ports.Kafka} {
 				if port == 0 {
 					continue
 				}
@@ -100,7 +107,7 @@ func (l *layout) resume(shape Shape, reserver *portReserver) error {
 }
 
 // assignPorts gives realm at least nodeCount nodes, and reserves the ports that they lack.
-func (l *layout) assignPorts(realm string, nodeCount int, acceptsLinks bool, reserver *portReserver) (err error) {
+func (l *layout) assignPorts(realm string, nodeCount int, acceptsLinks bool, options *Options, reserver *portReserver) (err error) {
 	nodes := make([]nodePorts, max(nodeCount, len(l.Ports[realm])))
 	copy(nodes, l.Ports[realm])
 	for index := range nodes {
@@ -108,6 +115,12 @@ func (l *layout) assignPorts(realm string, nodeCount int, acceptsLinks bool, res
 		required := []*int{&ports.HTTP, &ports.GRPC, &ports.Peer}
 		if acceptsLinks {
 			required = append(required, &ports.Link)
+		}
+		if options.MQTT {
+			required = append(required, &ports.MQTT)
+		}
+		if options.Kafka {
+			required = append(required, &ports.Kafka)
 		}
 		for _, port := range required {
 			if *port != 0 {
@@ -126,7 +139,7 @@ func (l *layout) listMembers(realm string) []api.Member {
 	var members []api.Member
 	for index, ports := range l.Ports[realm] {
 		member := NewMember(realm, index, l.Shape.Nodes, 0)
-		if realm == HQ {
+		if isDataCentre(realm) {
 			member = NewMember(realm, index, l.Shape.HQNodes, l.Shape.HQStorageNodes)
 		}
 		member.PeerAddress = formatLoopbackAddress(ports.Peer)

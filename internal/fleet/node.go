@@ -1,12 +1,14 @@
 package fleet
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"net/http"
 	"os"
+	"os/exec"
 	"sync"
 	"time"
 
@@ -32,6 +34,10 @@ type Node struct {
 	// IsStorage is true for a node that is configured not to vote.
 	IsStorage                             bool
 	HTTPAddress, GRPCAddress, PeerAddress string
+	// MQTTAddress and KafkaAddress are empty unless the node serves the protocol.
+	MQTTAddress, KafkaAddress string
+	// LinkAddress is empty unless the node accepts links.
+	LinkAddress string
 	// DataDirectory holds data only. It may be deleted or replaced while the node is down.
 	DataDirectory string
 	ConfigPath    string
@@ -104,6 +110,35 @@ func (n *Node) WaitForStatus(ctx context.Context, check func(api.Status) error) 
 		}
 		return check(status)
 	})
+}
+
+// AdoptUntilReady waits until the node is ready, and runs `realmlog adopt` if it asks for that.
+func (n *Node) AdoptUntilReady(ctx context.Context) error {
+	return n.WaitForStatus(ctx, func(status api.Status) error {
+		if status.AwaitsAdoption {
+			if err := n.runAdminCommand(ctx, "adopt", "--yes"); err != nil {
+				return err
+			}
+		}
+		return CheckReady(status)
+	})
+}
+
+// runAdminCommand runs a subcommand that takes its endpoints and credentials from the node's configuration.
+func (n *Node) runAdminCommand(ctx context.Context, subcommand string, flags ...string) error {
+	_, err := n.runCommand(ctx, append([]string{subcommand, "--config", n.ConfigPath}, flags...)...)
+	return err
+}
+
+// runCommand runs the node's executable with arguments, and returns its standard output.
+func (n *Node) runCommand(ctx context.Context, arguments ...string) ([]byte, error) {
+	var stdout, stderr bytes.Buffer
+	command := exec.CommandContext(ctx, n.readExecutable(), arguments...)
+	command.Env, command.Stdout, command.Stderr = n.environment, &stdout, &stderr
+	if err := runChild(command, func() {}); err != nil {
+		return nil, fmt.Errorf("realmlog %s for realm %s: %w: %s", arguments[0], n.Realm, err, bytes.TrimSpace(stderr.Bytes()))
+	}
+	return stdout.Bytes(), nil
 }
 
 // CheckReady returns an error unless status is that of a ready node.

@@ -13,7 +13,9 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/memory"
+	"github.com/kolvana/realmlog/internal/enrollment"
 	"github.com/kolvana/realmlog/internal/node"
+	"github.com/kolvana/realmlog/internal/priority"
 )
 
 // HQ is the name of the headquarters realm.
@@ -37,6 +39,8 @@ type Shape struct {
 	HQNodes int `json:"hq_nodes"`
 	// HQStorageNodes is the count of further nodes of headquarters that do not vote.
 	HQStorageNodes int `json:"hq_storage_nodes,omitempty"`
+	// HasStandby adds the realm Standby, of the size of headquarters.
+	HasStandby bool `json:"standby,omitempty"`
 	// Workers is the count of workers per realm.
 	Workers int `json:"workers"`
 }
@@ -52,6 +56,8 @@ type Options struct {
 	WorkerSlots       int
 	HeartbeatInterval time.Duration
 	LeaseTimeout      time.Duration
+	// CommitInterval is the commit_interval of the nodes of sites.
+	CommitInterval time.Duration
 	// ClockStepDelay is the nodes' clock_step_delay.
 	ClockStepDelay time.Duration
 	// ArchiveURL is the archive of headquarters, and RetentionBytes the budget of every node.
@@ -72,6 +78,8 @@ type Options struct {
 	WorkerDirectory string
 	// HQExports are the stream prefixes that every site receives. Nil selects those of a resumed fleet, or else all of headquarters.
 	HQExports []string
+	// PriorityPrefixes are those of the priority streams of every site. Nil selects those of a resumed fleet.
+	PriorityPrefixes []string
 	// NodeCores and HQNodeCores are the GOMAXPROCS of site and headquarters
 	// nodes; 0 derives it from the size of the fleet.
 	NodeCores, HQNodeCores int
@@ -79,10 +87,14 @@ type Options struct {
 	SharesMemory bool
 	// Environment has additional NAME=VALUE entries for all processes.
 	Environment []string
+	// MQTT and Kafka give each node a listener for the protocol.
+	MQTT, Kafka bool
 	// TLS enables TLS and authentication, with a certificate authority below Directory.
 	TLS bool
 	// CertificateDirectory enables them with a prepared directory, which fleets on several machines can share.
 	CertificateDirectory CertificateDirectory
+	// Enrollment, if set, lets machines join a fleet with TLS, once headquarters has intermediate CAs. The fleet sets its Addresses.
+	Enrollment *enrollment.Settings
 	// ConfigureNode, if set, edits each node's configuration before it is written.
 	ConfigureNode func(config *node.Config)
 	// ExternalHQ are the link addresses of a headquarters outside the fleet. It requires HQNodes to be 0.
@@ -121,7 +133,7 @@ func NewMember(realm string, index, voterCount, storageCount int) api.Member {
 	return api.Member{Name: FormatNodeName(realm, index-storageCount+1)}
 }
 
-var realmPrefixPattern = regexp.MustCompile(`^(` + HQ + `|site-\d+)-`)
+var realmPrefixPattern = regexp.MustCompile(`^(` + HQ + `|` + Standby + `|site-\d+)-`)
 
 // ExtractRealmName returns the realm in the name of a fleet's node or worker, or "" for another name.
 func ExtractRealmName(processName string) string {
@@ -137,8 +149,8 @@ func (o *Options) listSiteNames() (names []string) {
 
 func (o *Options) hasHQ() bool { return o.HQNodes > 0 || len(o.ExternalHQ) > 0 }
 
-// listExports returns the exports of a realm that accepts links.
-func (o *Options) listExports(realm string) api.PrefixRules {
+// ListExports returns the exports of a realm that accepts links.
+func (o *Options) ListExports(realm string) api.PrefixRules {
 	switch {
 	case realm != HQ || o.HQExports == nil:
 		return api.NewOpenRules(realm)
@@ -148,7 +160,24 @@ func (o *Options) listExports(realm string) api.PrefixRules {
 	return api.PrefixRules{{Realms: []string{"*"}, Prefixes: o.HQExports}}
 }
 
-func (o *Options) countNodes() int { return o.Sites*o.Nodes + o.HQNodes + o.HQStorageNodes }
+// listPriorityRules returns the priority rules of headquarters.
+func (o *Options) listPriorityRules() priority.Rules {
+	if len(o.PriorityPrefixes) == 0 {
+		return nil
+	}
+	return priority.Rules{{Realms: []string{"*"}, Prefixes: o.PriorityPrefixes}}
+}
+
+func (o *Options) countDataCentres() int {
+	if o.HasStandby {
+		return 2
+	}
+	return 1
+}
+
+func (o *Options) countNodes() int {
+	return o.Sites*o.Nodes + o.countDataCentres()*(o.HQNodes+o.HQStorageNodes)
+}
 
 // Above maxNodesPerCore, the CPU time of waking a second thread matters more than the latency that it saves.
 const maxNodesPerCore = 16
@@ -158,7 +187,7 @@ const maxNodesPerCore = 16
 func (o *Options) selectCoreCount(realm string) int {
 	hostCores := runtime.GOMAXPROCS(0)
 	share := min(max(2*hostCores/o.countNodes(), 2), 8)
-	if realm == HQ {
+	if isDataCentre(realm) {
 		return cmp.Or(o.HQNodeCores, max(share, min(hostCores/4, 8)))
 	}
 	if o.countNodes() > maxNodesPerCore*hostCores {
@@ -170,7 +199,7 @@ func (o *Options) selectCoreCount(realm string) int {
 // listMemoryEnvironment returns the NAME=VALUE entries that limit the memory of a node of realm.
 func (o *Options) listMemoryEnvironment(realm string) []string {
 	hostHeapBytes, err := readHostHeapBytes()
-	if !o.SharesMemory || realm == HQ || err != nil {
+	if !o.SharesMemory || isDataCentre(realm) || err != nil {
 		return nil
 	}
 	return []string{fmt.Sprint("GOMEMLIMIT=", max(hostHeapBytes/uint64(max(o.countNodes(), 1)), memory.MinHeapBytes))}
@@ -198,7 +227,10 @@ func (o *Options) validate() error {
 	if o.HeartbeatInterval < 0 || o.LeaseTimeout != 0 && o.LeaseTimeout <= o.HeartbeatInterval {
 		return api.Errorf(api.CodeInvalidArgument, "heartbeat-interval %v must be positive and shorter than lease-timeout %v", o.HeartbeatInterval, o.LeaseTimeout)
 	}
-	if err := o.listExports(HQ).Validate(HQ); err != nil {
+	if err := o.listPriorityRules().Validate(); err != nil {
+		return api.Errorf(api.CodeInvalidArgument, "priority-prefixes: %v", err)
+	}
+	if err := o.ListExports(HQ).Validate(HQ); err != nil {
 		return api.Errorf(api.CodeInvalidArgument, "hq-exports: %v", err)
 	}
 	if err := node.ValidateStorage(node.Archive{URL: o.ArchiveURL}, node.Retention{MaxBytes: o.RetentionBytes}); err != nil {
@@ -211,6 +243,9 @@ func (o *Options) validate() error {
 }
 
 func (o *Options) validateTopology() error {
+	if o.HasStandby && o.HQNodes == 0 {
+		return api.Errorf(api.CodeInvalidArgument, "a standby needs headquarters, but hq-nodes is 0")
+	}
 	var linkNames []string
 	sites := o.listSiteNames()
 	isSitePair := func(first, second string) bool {
@@ -232,14 +267,24 @@ func (o *Options) validateTopology() error {
 	return nil
 }
 
-// checkOpenFileLimit refuses a fleet whose port reservations, process handles and proxy sockets do not fit.
-func (o *Options) checkOpenFileLimit() error {
-	filesPerNode, filesPerWorker := 12, 1
+// countOpenFiles estimates the port reservations, process handles and proxy sockets of the fleet.
+func (o *Options) countOpenFiles() int {
+	filesPerNode, filesPerWorker, routesPerAddress := 12, 1, 1
 	if o.ProxyPeers {
 		realmSize := max(o.Nodes, o.HQNodes+o.HQStorageNodes)
-		filesPerNode, filesPerWorker = filesPerNode+6*realmSize, filesPerWorker+3*realmSize
+		filesPerNode += 6 * realmSize
+		filesPerWorker += 3 * realmSize
+		routesPerAddress = o.Nodes + o.SpareNodes
 	}
-	required := o.countNodes()*filesPerNode + (o.Sites+1)*o.Workers*filesPerWorker
+	// The proxy of an uplink listens once for each address of the other realm.
+	hqAddressCount := o.countDataCentres() * max(o.HQNodes+o.HQStorageNodes+o.SpareNodes, len(o.ExternalHQ))
+	listenerCount := routesPerAddress * (o.Sites*hqAddressCount + len(o.DirectLinks)*(o.Nodes+o.SpareNodes))
+	return o.countNodes()*filesPerNode + (o.Sites+1)*o.Workers*filesPerWorker + listenerCount
+}
+
+// checkOpenFileLimit refuses a fleet whose open files exceed the limit of the process.
+func (o *Options) checkOpenFileLimit() error {
+	required := o.countOpenFiles()
 	var limit syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
 		return err

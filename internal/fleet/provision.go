@@ -28,8 +28,10 @@ type uplink struct {
 	link    *linkproxy.Link
 	realm   string
 	targets []string
-	mirrors []string
-	// routes has the proxy addresses for targets by node name, or under "" if all nodes share them.
+	// standbyTargets are the link addresses of the standby of realm.
+	standbyTargets []string
+	mirrors        []string
+	// routes has the proxy addresses for targets and then standbyTargets by node name, or under "" if all nodes share them.
 	routes map[string][]string
 }
 
@@ -57,19 +59,23 @@ func (p *provisioner) provisionRealms(names []string) ([]*Realm, error) {
 	if p.options.HQExports == nil {
 		p.options.HQExports = p.layout.HQExports
 	}
+	if p.options.PriorityPrefixes == nil {
+		p.options.PriorityPrefixes = p.layout.PriorityPrefixes
+	}
+	p.layout.PriorityPrefixes = p.options.PriorityPrefixes
 	p.options.ArchiveURL = cmp.Or(p.options.ArchiveURL, p.layout.ArchiveURL)
 	p.layout.HQExports, p.layout.ArchiveURL = p.options.HQExports, p.options.ArchiveURL
 	var realms []*Realm
 	for _, name := range names {
-		realm := &Realm{Name: name, initialMemberCount: p.options.Nodes}
+		realm := &Realm{Name: name, certificates: p.options.CertificateDirectory, initialMemberCount: p.options.Nodes}
 		realm.acceptsLinks = slices.ContainsFunc(p.options.DirectLinks, func(link DirectLink) bool { return link.To == name })
-		if name == HQ {
+		if isDataCentre(name) {
 			realm.initialMemberCount, realm.acceptsLinks = p.options.HQNodes+p.options.HQStorageNodes, true
 		}
 		if p.options.ProxyPeers {
 			realm.peerLinks = map[NodePair]*linkproxy.Link{}
 		}
-		if err := p.layout.assignPorts(name, realm.initialMemberCount+p.options.SpareNodes, realm.acceptsLinks, p.reserver); err != nil {
+		if err := p.layout.assignPorts(name, realm.initialMemberCount+p.options.SpareNodes, realm.acceptsLinks, p.options, p.reserver); err != nil {
 			return nil, err
 		}
 		realms = append(realms, realm)
@@ -96,8 +102,9 @@ func (p *provisioner) provisionUplinks(realm *Realm) {
 		p.namedLinks[linkName] = link
 		realm.uplinks = append(realm.uplinks, &uplink{name: linkName, link: link, realm: remoteRealm, targets: targets, mirrors: mirrors, routes: map[string][]string{}})
 	}
-	if realm.Name != HQ && p.options.hasHQ() {
+	if !isDataCentre(realm.Name) && p.options.hasHQ() {
 		addUplink(realm.Name, HQ, p.options.Mirrors[realm.Name])
+		realm.uplinks[0].standbyTargets = p.layout.listLinkAddresses(Standby)
 	}
 	for _, link := range p.options.DirectLinks {
 		if link.From == realm.Name {
@@ -128,7 +135,7 @@ func (p *provisioner) provisionNodes(realm *Realm) error {
 
 // NewStandaloneNode writes config below options.Directory and returns its node,
 // not yet started, for a realm whose other members run elsewhere.
-func NewStandaloneNode(options Options, config node.Config, serveFlag string) (*Node, error) {
+func NewStandaloneNode(options Options, config node.Config, serveFlags ...string) (*Node, error) {
 	if err := createSubdirectories(options.Directory); err != nil {
 		return nil, err
 	}
@@ -140,10 +147,25 @@ func NewStandaloneNode(options Options, config node.Config, serveFlag string) (*
 	if err := options.CertificateDirectory.secureNode(&config); err != nil {
 		return nil, err
 	}
-	return p.defineNode(config, cmp.Or(options.HQNodeCores, runtime.GOMAXPROCS(0)), serveFlag)
+	return p.defineNode(config, cmp.Or(options.HQNodeCores, runtime.GOMAXPROCS(0)), serveFlags...)
 }
 
-func (p *provisioner) defineNode(config node.Config, coreCount int, serveFlag string) (*Node, error) {
+// NewStandaloneWorker returns a worker, not yet started, for the realm at endpoints. Its files are below options.Directory.
+func NewStandaloneWorker(options Options, realm string, endpoints []string) (*Process, error) {
+	if err := createSubdirectories(options.Directory); err != nil {
+		return nil, err
+	}
+	p, err := newProvisioner(&options)
+	if err != nil {
+		return nil, err
+	}
+	credentialFlags, err := options.CertificateDirectory.secureWorkers(realm)
+	worker := p.defineWorker(realm, realm+"-worker-standalone")
+	worker.arguments = slices.Concat(worker.arguments, credentialFlags, []string{"--endpoint", strings.Join(endpoints, ",")})
+	return worker, err
+}
+
+func (p *provisioner) defineNode(config node.Config, coreCount int, serveFlags ...string) (*Node, error) {
 	data, err := yaml.Marshal(config)
 	if err != nil {
 		return nil, err
@@ -151,11 +173,14 @@ func (p *provisioner) defineNode(config node.Config, coreCount int, serveFlag st
 	member := config.Members[slices.IndexFunc(config.Members, func(member api.Member) bool { return member.Name == config.Node })]
 	configPath := filepath.Join(p.options.Directory, configDirectoryName, member.Name+".yaml")
 	newNode := &Node{
-		Process:       p.defineProcess(config.Realm, member.Name, coreCount, "serve", "--config", configPath, serveFlag),
+		Process:       p.defineProcess(config.Realm, member.Name, coreCount, append([]string{"serve", "--config", configPath}, serveFlags...)...),
 		IsStorage:     member.Storage,
 		HTTPAddress:   member.HTTPAddress,
 		GRPCAddress:   member.GRPCAddress,
 		PeerAddress:   member.PeerAddress,
+		MQTTAddress:   config.Listen.MQTT,
+		KafkaAddress:  config.Listen.Kafka,
+		LinkAddress:   config.Listen.Link,
 		DataDirectory: config.DataDirectory,
 		ConfigPath:    configPath,
 		httpClient:    newDirectHTTPClient(p.credentials),
@@ -171,25 +196,42 @@ func (p *provisioner) defineNode(config node.Config, coreCount int, serveFlag st
 
 func (p *provisioner) buildNodeConfig(realm *Realm, members []api.Member, index int) (config node.Config, err error) {
 	name := members[index].Name
+	// A standby is configured as headquarters.
+	role := realm.Name
+	if role == Standby {
+		role = HQ
+	}
 	config = node.Config{
 		Realm:          realm.Name,
 		Node:           name,
 		DataDirectory:  filepath.Join(p.options.Directory, dataDirectoryName, name),
 		Members:        slices.Clone(members[:max(realm.initialMemberCount, index+1)]),
-		RemoteAppends:  api.NewOpenRules(realm.Name),
+		RemoteAppends:  api.NewOpenRules(role),
 		Builds:         node.Builds{HeartbeatInterval: p.options.HeartbeatInterval, LeaseTimeout: p.options.LeaseTimeout},
 		ClockStepDelay: p.options.ClockStepDelay,
 		Retention:      node.Retention{MaxBytes: p.options.RetentionBytes},
 	}
-	if realm.Name == HQ && p.options.ArchiveURL != "" {
+	if role != HQ {
+		config.CommitInterval = p.options.CommitInterval
+	}
+	if role == HQ && p.options.ArchiveURL != "" {
 		config.Archive = node.Archive{URL: p.options.ArchiveURL, Interval: time.Second}
 	}
-	if realm.Name != HQ && p.options.hasHQ() {
+	if role != HQ && p.options.hasHQ() {
 		config.Builds.TrustedRealms = []string{HQ}
 	}
 	if realm.acceptsLinks {
 		config.Listen.Link = p.layout.listLinkAddresses(realm.Name)[index]
-		config.Exports = p.options.listExports(realm.Name)
+		config.Exports = p.options.ListExports(role)
+	}
+	if role == HQ {
+		config.Priority = p.options.listPriorityRules()
+	}
+	if p.options.MQTT {
+		config.Listen.MQTT = formatLoopbackAddress(p.layout.Ports[realm.Name][index].MQTT)
+	}
+	if p.options.Kafka {
+		config.Listen.Kafka = formatLoopbackAddress(p.layout.Ports[realm.Name][index].Kafka)
 	}
 	if realm.acceptsLinks || len(realm.uplinks) > 1 {
 		config.Relays = NewOpenRelays()
@@ -202,6 +244,15 @@ func (p *provisioner) buildNodeConfig(realm *Realm, members []api.Member, index 
 	}
 	if err := p.options.CertificateDirectory.secureNode(&config); err != nil {
 		return config, err
+	}
+	if role == HQ && config.TLS != nil && p.options.Enrollment != nil {
+		config.Enrollment = new(*p.options.Enrollment)
+		config.Enrollment.Addresses = p.layout.listLinkAddresses(realm.Name)
+	}
+	if role == HQ && p.options.HasStandby {
+		if err := p.configureFailover(realm, &config); err != nil {
+			return config, err
+		}
 	}
 	if p.options.ConfigureNode != nil {
 		p.options.ConfigureNode(&config)
@@ -220,11 +271,14 @@ func (p *provisioner) routeUplinks(realm *Realm, nodeName string) (uplinks []nod
 	}
 	for _, uplink := range realm.uplinks {
 		if uplink.routes[nodeName] == nil {
-			if uplink.routes[nodeName], err = addRoutes(uplink.link, nodeName, uplink.targets); err != nil {
+			if uplink.routes[nodeName], err = addRoutes(uplink.link, nodeName, slices.Concat(uplink.targets, uplink.standbyTargets)); err != nil {
 				return nil, err
 			}
 		}
-		uplinks = append(uplinks, node.Uplink{Realm: uplink.realm, Addresses: slices.Clone(uplink.routes[nodeName]), Mirrors: slices.Clone(uplink.mirrors)})
+		routes, targetCount := uplink.routes[nodeName], len(uplink.targets)
+		uplinks = append(uplinks, node.Uplink{
+			Realm: uplink.realm, Addresses: slices.Clone(routes[:targetCount]), StandbyAddresses: slices.Clone(routes[targetCount:]), Mirrors: slices.Clone(uplink.mirrors),
+		})
 	}
 	return uplinks, nil
 }
@@ -255,7 +309,7 @@ func addRoutes(link *linkproxy.Link, nodeName string, targets []string) (address
 }
 
 func (p *provisioner) provisionWorkers(realm *Realm) (err error) {
-	if realm.Name == HQ && p.options.OmitsHQWorkers {
+	if isDataCentre(realm.Name) && p.options.OmitsHQWorkers {
 		return nil
 	}
 	credentialFlags, err := p.options.CertificateDirectory.secureWorkers(realm.Name)
@@ -264,9 +318,7 @@ func (p *provisioner) provisionWorkers(realm *Realm) (err error) {
 	}
 	for index := range p.options.Workers {
 		name := fmt.Sprintf("%s-worker-%d", realm.Name, index+1)
-		worker := &Worker{Process: p.defineProcess(realm.Name, name, workerCoreCount, "worker", "--name", name,
-			"--slots", strconv.Itoa(cmp.Or(p.options.WorkerSlots, DefaultWorkerSlots)),
-			"--work-dir", filepath.Join(cmp.Or(p.options.WorkerDirectory, p.options.Directory), workDirectoryName, name))}
+		worker := &Worker{Process: p.defineWorker(realm.Name, name)}
 		endpoints := realm.Endpoints()
 		if p.options.ProxyPeers {
 			worker.Link = p.createLink()
@@ -281,6 +333,13 @@ func (p *provisioner) provisionWorkers(realm *Realm) (err error) {
 		realm.Workers = append(realm.Workers, worker)
 	}
 	return nil
+}
+
+// defineWorker returns a worker without credentials and endpoints.
+func (p *provisioner) defineWorker(realm, name string) *Process {
+	return p.defineProcess(realm, name, workerCoreCount, "worker", "--name", name,
+		"--slots", strconv.Itoa(cmp.Or(p.options.WorkerSlots, DefaultWorkerSlots)),
+		"--work-dir", filepath.Join(cmp.Or(p.options.WorkerDirectory, p.options.Directory), workDirectoryName, name))
 }
 
 // ListInheritedEnvironment returns the environment without the REALMLOG_ variables, which may refer to another fleet.

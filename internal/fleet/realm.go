@@ -1,11 +1,9 @@
 package fleet
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"os/exec"
 	"slices"
 	"sync"
 
@@ -23,9 +21,12 @@ type Realm struct {
 	Nodes, SpareNodes []*Node
 	Workers           []*Worker
 
+	certificates       CertificateDirectory
 	initialMemberCount int
 	acceptsLinks       bool
 	uplinks            []*uplink
+	// failoverRoutes are the proxy addresses of the other data centre.
+	failoverRoutes []string
 	// peerLinks has the link on which the first node of a pair dials the second.
 	peerLinks map[NodePair]*linkproxy.Link
 	// blockMutex serializes SetBlockedPeers.
@@ -146,12 +147,6 @@ func BootstrapRealm(ctx context.Context, members ...*Node) error {
 		if isBootstrapped {
 			return nil
 		}
-		var output bytes.Buffer
-		command := exec.CommandContext(ctx, first.readExecutable(), "init", "--config", first.ConfigPath)
-		command.Env, command.Stderr = first.environment, &output
-		if err := runChild(command, func() {}); err != nil {
-			return fmt.Errorf("realmlog init for realm %s: %w: %s", first.Realm, err, bytes.TrimSpace(output.Bytes()))
-		}
-		return nil
+		return first.runAdminCommand(ctx, "init")
 	})
 }

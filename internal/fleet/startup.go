@@ -65,7 +65,8 @@ func (f *Fleet) startRealm(ctx context.Context, realm *Realm) error {
 		}
 	}
 	for _, node := range realm.Nodes {
-		if err := node.WaitForStatus(ctx, CheckReady); err != nil {
+		// The directory of a fleet can be moved as a whole.
+		if err := node.AdoptUntilReady(ctx); err != nil {
 			return err
 		}
 	}
@@ -94,6 +95,10 @@ func (f *Fleet) bootstrapRealmOnce(ctx context.Context, realm *Realm) error {
 func (f *Fleet) waitForUplinks(ctx context.Context, realms []*Realm) error {
 	neighbors := map[string][]string{}
 	for _, realm := range realms {
+		if realm.Name == Standby {
+			neighbors[Standby] = append(neighbors[Standby], HQ)
+			neighbors[HQ] = append(neighbors[HQ], Standby)
+		}
 		for _, uplink := range realm.uplinks {
 			neighbors[realm.Name] = append(neighbors[realm.Name], uplink.realm)
 			neighbors[uplink.realm] = append(neighbors[uplink.realm], realm.Name)
@@ -101,17 +106,21 @@ func (f *Fleet) waitForUplinks(ctx context.Context, realms []*Realm) error {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for _, node := range f.Nodes() {
-		if pending := slices.Clone(neighbors[node.Realm]); len(pending) > 0 && node.IsActive() {
-			group.Go(func() error { return waitForNeighbors(ctx, node, pending) })
+		if (len(neighbors[node.Realm]) > 0 || isDataCentre(node.Realm)) && node.IsActive() {
+			group.Go(func() error { return waitForNeighbors(ctx, node, neighbors) })
 		}
 	}
 	return group.Wait()
 }
 
-func waitForNeighbors(ctx context.Context, node *Node, pending []string) error {
+// waitForNeighbors selects the neighbors by the realm that node serves, which a promotion changes.
+func waitForNeighbors(ctx context.Context, node *Node, neighbors map[string][]string) error {
+	isSeen := map[string]bool{}
 	return node.WaitForStatus(ctx, func(status api.Status) error {
-		pending = slices.DeleteFunc(pending, func(realm string) bool {
-			return FindLinkStatus(status, realm).Connected && FindMirrorStatus(status, realm).Position > 0 || FindMirrorStatus(status, realm).Fork != ""
+		pending := slices.DeleteFunc(slices.Clone(neighbors[status.Realm]), func(realm string) bool {
+			mirror := FindMirrorStatus(status, realm)
+			isSeen[realm] = isSeen[realm] || FindLinkStatus(status, realm).Connected && (mirror.Position > 0 || realm == Standby) || mirror.Fork != ""
+			return isSeen[realm]
 		})
 		if len(pending) > 0 {
 			return fmt.Errorf("node %s does not yet mirror %v over a connected link", node.Name, pending)

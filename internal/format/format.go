@@ -20,10 +20,11 @@ type Version uint8
 const (
 	V1 Version = iota + 1
 	V2
+	V3
 
-	// Oldest and Newest bound the versions that this release supports.
-	Oldest = V1
-	Newest = V2
+	// Oldest and Newest bound the versions that this release supports on connections. It reads stored data from V1 on.
+	Oldest = V2
+	Newest = V3
 )
 
 // Range is the versions from Min to Max. The zero Range stands for V1 alone,

@@ -11,6 +11,8 @@ import (
 // Archive is the bucket or directory to which the realm uploads its logs. All of its nodes need the same one.
 type Archive struct {
 	URL string `yaml:"url,omitempty"`
+	// MountPoint must be mounted for each request to a directory. Empty selects the nearest one that is mounted or in /etc/fstab.
+	MountPoint string `yaml:"mount_point,omitempty"`
 	// Interval separates the restore points. 0 selects the default.
 	Interval time.Duration `yaml:"interval,omitempty"`
 	// Packed about halves the events in the archive. It is off because uploading and reading an event then take 5 to 10 µs of CPU
@@ -32,6 +34,11 @@ func (a Archive) open() (store.ArchiveConfig, error) {
 	objects, err := objectstore.Open(a.URL)
 	if err != nil {
 		return store.ArchiveConfig{}, fmt.Errorf("archive.url: %w", err)
+	}
+	if a.MountPoint != "" {
+		if err := objectstore.SetMountPoint(objects, a.MountPoint); err != nil {
+			return store.ArchiveConfig{}, fmt.Errorf("archive.mount_point: %w", err)
+		}
 	}
 	return store.ArchiveConfig{URL: a.URL, Store: objects, Interval: a.Interval, PacksSegments: a.Packed}, nil
 }

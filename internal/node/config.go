@@ -14,11 +14,18 @@ import (
 	"github.com/kolvana/realmlog/internal/auth"
 	"github.com/kolvana/realmlog/internal/auth/certs"
 	"github.com/kolvana/realmlog/internal/base/yamlfile"
+	"github.com/kolvana/realmlog/internal/enrollment"
+	"github.com/kolvana/realmlog/internal/priority"
 	"github.com/kolvana/realmlog/internal/server/access"
+	"github.com/kolvana/realmlog/internal/server/kafkaapi"
+	"github.com/kolvana/realmlog/internal/server/mqttapi"
 	"github.com/kolvana/realmlog/internal/shipping"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
 	"github.com/kolvana/realmlog/internal/transport"
 )
+
+// maxCommitInterval stays far below the timeouts of consensus.
+const maxCommitInterval = 20 * time.Millisecond
 
 // Config is the content of a node's YAML configuration file.
 type Config struct {
@@ -33,6 +40,10 @@ type Config struct {
 	PeerRoutes map[string]string `yaml:"peer_routes,omitempty"`
 	// Uplinks are the realms that this realm dials and mirrors.
 	Uplinks []Uplink `yaml:"uplinks,omitempty"`
+	// Failover pairs the realm with another data centre. The other fields then describe the primary; see ForRealm.
+	Failover *Failover `yaml:"failover,omitempty"`
+	// Enrollment lets machines join sites through Listen.Link. It requires TLS.
+	Enrollment *enrollment.Settings `yaml:"enrollment,omitempty"`
 	// Relays allows connected realms to read and append to third realms through this one.
 	Relays []Relay `yaml:"relays,omitempty"`
 	// RemoteAppends allows other realms to append to streams of this one. The default is none with TLS, and all without.
@@ -42,12 +53,22 @@ type Config struct {
 	Builds    Builds          `yaml:"builds,omitempty"`
 	Archive   Archive         `yaml:"archive,omitempty"`
 	Retention Retention       `yaml:"retention,omitempty"`
+	// Kafka configures the port Listen.Kafka.
+	Kafka kafkaapi.Settings `yaml:"kafka,omitempty"`
+	// MQTT has the rules of the port Listen.MQTT.
+	MQTT mqttapi.Settings `yaml:"mqtt,omitempty"`
+	// Priority selects the streams of the realms that dial this one which it receives ahead of a backlog.
+	Priority priority.Rules `yaml:"priority,omitempty"`
+	// CommitInterval is core.Config.CommitInterval.
+	CommitInterval time.Duration `yaml:"commit_interval,omitempty"`
 	// ClockStepDelay is how long a step of the system clocks must last if no linked realm confirms it. 0 selects the default.
 	ClockStepDelay time.Duration `yaml:"clock_step_delay,omitempty"`
 	// MinPlacedEvents is the length from which a mirror is kept on three nodes instead of all. 0 selects the default.
 	MinPlacedEvents api.Position `yaml:"min_placed_events,omitempty"`
 	// TLS enables TLS and authentication on every port.
 	TLS *auth.TLSFiles `yaml:"tls,omitempty"`
+	// ManagedBy is the realm whose revocations, users and link settings apply. See resolveAuthority for the default.
+	ManagedBy string `yaml:"managed_by,omitempty"`
 	// UsersFile lists the clients and their grants. It requires TLS. Without it, only the realm's node certificates authenticate.
 	UsersFile string `yaml:"users_file,omitempty"`
 }
@@ -59,6 +80,9 @@ type Listen struct {
 	Peer string `yaml:"peer,omitempty"`
 	// Link accepts the uplinks of other realms, which are then mirrored. A site leaves it empty.
 	Link string `yaml:"link,omitempty"`
+	// MQTT and Kafka serve the clients of those protocols. They are off if empty.
+	MQTT  string `yaml:"mqtt,omitempty"`
+	Kafka string `yaml:"kafka,omitempty"`
 }
 
 // Uplink is a realm to dial.
@@ -92,6 +116,9 @@ func (c *Config) resolvePaths(directory string) {
 	if c.TLS != nil {
 		paths = append(paths, &c.TLS.CA, &c.TLS.Certificate, &c.TLS.Key, &c.TLS.Revocations)
 	}
+	if c.Failover != nil {
+		paths = append(paths, &c.Failover.Certificate, &c.Failover.Key)
+	}
 	for _, path := range paths {
 		if *path != "" && !filepath.IsAbs(*path) {
 			*path = filepath.Join(directory, *path)
@@ -114,12 +141,11 @@ func (c Config) identity() transport.Identity {
 // resolveListen returns Listen with its defaults.
 func (c Config) resolveListen() Listen {
 	member := c.LocalMember()
-	return Listen{
-		HTTP: cmp.Or(c.Listen.HTTP, member.HTTPAddress),
-		GRPC: cmp.Or(c.Listen.GRPC, member.GRPCAddress),
-		Peer: cmp.Or(c.Listen.Peer, member.PeerAddress),
-		Link: c.Listen.Link,
-	}
+	listen := c.Listen
+	listen.HTTP = cmp.Or(listen.HTTP, member.HTTPAddress)
+	listen.GRPC = cmp.Or(listen.GRPC, member.GRPCAddress)
+	listen.Peer = cmp.Or(listen.Peer, member.PeerAddress)
+	return listen
 }
 
 func (c Config) resolveRemoteAppends() access.RemoteAppendRules {
@@ -129,12 +155,30 @@ func (c Config) resolveRemoteAppends() access.RemoteAppendRules {
 	return access.RemoteAppendRules(c.RemoteAppends)
 }
 
+func (c Config) buildPolicy() plan.Policy {
+	return plan.Policy{Realm: c.Realm, Uplinks: c.Uplinks, Relays: c.Relays, Exports: c.Exports}
+}
+
 func (c Config) validate() error {
+	if c.Failover != nil {
+		return c.validateFailover()
+	}
+	return c.validateRole()
+}
+
+// validateRole validates a result of ForRealm.
+func (c Config) validateRole() error {
 	if err := api.ValidateRealm(c.Realm); err != nil {
 		return err
 	}
+	if err := api.ValidateRealm(c.resolveAuthority()); err != nil && c.ManagedBy != "" {
+		return fmt.Errorf("managed_by: %w", err)
+	}
 	if c.DataDirectory == "" {
 		return errors.New("data_dir is required")
+	}
+	if c.CommitInterval < 0 || c.CommitInterval > maxCommitInterval {
+		return fmt.Errorf("commit_interval %s must be between 0s and %s", c.CommitInterval, maxCommitInterval)
 	}
 	if c.ClockStepDelay < 0 {
 		return fmt.Errorf("clock_step_delay %s is negative", c.ClockStepDelay)
@@ -148,11 +192,20 @@ func (c Config) validate() error {
 	if err := api.ValidateRealmPatterns(c.Builds.TrustedRealms); err != nil {
 		return fmt.Errorf("trusted_realms: %w", err)
 	}
+	if err := c.Kafka.Validate(); err != nil {
+		return err
+	}
+	if err := c.MQTT.Validate(c.Realm); err != nil {
+		return err
+	}
 	if err := c.RemoteAppends.Validate(c.Realm); err != nil {
 		return fmt.Errorf("remote_appends: %w", err)
 	}
-	policy := plan.Policy{Realm: c.Realm, Uplinks: c.Uplinks, Relays: c.Relays, Exports: c.Exports}
-	return cmp.Or(c.validateMembers(), policy.Validate(), ValidateStorage(c.Archive, c.Retention))
+	if err := c.Priority.Validate(); err != nil {
+		return fmt.Errorf("priority: %w", err)
+	}
+	policy := c.buildPolicy()
+	return cmp.Or(c.validateMembers(), policy.Validate(), ValidateStorage(c.Archive, c.Retention), c.validateEnrollment())
 }
 
 func (c Config) validateMembers() error {

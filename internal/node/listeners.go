@@ -3,11 +3,12 @@ package node
 import (
 	"fmt"
 	"net"
+	"slices"
 )
 
-// listeners are a node's sockets. The field link is nil unless the node accepts uplinks.
+// listeners are a node's sockets. The fields link, mqtt and kafka are nil unless they are configured.
 type listeners struct {
-	http, grpc, peer, link net.Listener
+	http, grpc, peer, link, mqtt, kafka net.Listener
 }
 
 // openListeners binds addresses. Unless allowsRemote, each must be a loopback address.
@@ -20,6 +21,8 @@ func openListeners(addresses Listen, allowsRemote bool) (opened listeners, err e
 		{"grpc", addresses.GRPC, &opened.grpc},
 		{"peer", addresses.Peer, &opened.peer},
 		{"link", addresses.Link, &opened.link},
+		{"mqtt", addresses.MQTT, &opened.mqtt},
+		{"kafka", addresses.Kafka, &opened.kafka},
 	} {
 		if port.address == "" {
 			continue
@@ -44,7 +47,7 @@ func openListener(address string, allowsRemote bool) (net.Listener, error) {
 }
 
 func (l listeners) close() {
-	for _, listener := range []net.Listener{l.http, l.grpc, l.peer, l.link} {
+	for _, listener := range []net.Listener{l.http, l.grpc, l.peer, l.link, l.mqtt, l.kafka} {
 		if listener != nil {
 			_ = listener.Close()
 		}
@@ -52,12 +55,14 @@ func (l listeners) close() {
 }
 
 // checkLoopbackUplinks refuses an uplink address on another host. Whoever answers there gets the realm's whole log.
-func checkLoopbackUplinks(uplinks []Uplink) error {
-	for _, uplink := range uplinks {
-		for _, address := range uplink.Addresses {
-			if host, _, _ := net.SplitHostPort(address); host != "localhost" && !net.ParseIP(host).IsLoopback() {
-				return fmt.Errorf("uplink address %s: refusing to ship beyond loopback without TLS; configure tls, or pass --insecure", address)
-			}
+func checkLoopbackUplinks(config Config) error {
+	addresses := config.describeFailover().Addresses
+	for _, uplink := range config.Uplinks {
+		addresses = slices.Concat(addresses, uplink.Addresses, uplink.StandbyAddresses)
+	}
+	for _, address := range addresses {
+		if host, _, _ := net.SplitHostPort(address); host != "localhost" && !net.ParseIP(host).IsLoopback() {
+			return fmt.Errorf("uplink address %s: refusing to ship beyond loopback without TLS; configure tls, or pass --insecure", address)
 		}
 	}
 	return nil

@@ -11,16 +11,22 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/audit"
 	"github.com/kolvana/realmlog/internal/auth"
 	"github.com/kolvana/realmlog/internal/base/memory"
 	"github.com/kolvana/realmlog/internal/budget"
+	"github.com/kolvana/realmlog/internal/chunkstore"
 	"github.com/kolvana/realmlog/internal/consensus"
+	"github.com/kolvana/realmlog/internal/directory"
+	"github.com/kolvana/realmlog/internal/enrollment"
 	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/log/indexedlog"
 	"github.com/kolvana/realmlog/internal/orchestrator"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
 	"github.com/kolvana/realmlog/internal/server/metrics"
 	"github.com/kolvana/realmlog/internal/server/service"
 	"github.com/kolvana/realmlog/internal/shipping"
+	"github.com/kolvana/realmlog/internal/shipping/link"
 	"github.com/kolvana/realmlog/internal/store"
 	"github.com/kolvana/realmlog/internal/transport"
 )
@@ -38,10 +44,14 @@ type Options struct {
 
 type node struct {
 	config      Config
+	roles       store.Roles
+	isContinued bool
 	options     Options
 	environment environment
 	listeners   listeners
 	authority   *auth.Authority
+	directory   *directory.Directory
+	audit       *audit.Trail
 	memory      memory.Budget
 	budget      *budget.Budget
 
@@ -50,28 +60,52 @@ type node struct {
 	shipper      *shipping.Shipper
 	service      *service.Service
 	orchestrator *orchestrator.Orchestrator
+	chunkStore   *chunkstore.Store
+	enrollment   *enrollment.Service
 	appendMeter  *metrics.AppendMeter
 	replayMeter  *metrics.ReplayMeter
-	// The APIs serve only backend, builds and maintenance, which authorize each call.
-	backend     service.Backend
-	builds      api.Builds
-	maintenance api.Maintenance
+	// The APIs serve only these, which authorize each call.
+	backend        service.Backend
+	builds         api.Builds
+	chunks         api.OutputChunks
+	maintenance    api.Maintenance
+	administration api.Administration
 }
 
 // Run serves until ctx is done, and then transfers leadership before it stops.
 // It returns the error of the first component that fails.
-func Run(ctx context.Context, config Config, options Options) (err error) {
-	n := &node{config: config, options: options, memory: memory.ComputeBudget(config.Archive.URL != "")}
+func Run(ctx context.Context, config Config, options Options) error {
+	for isContinued := false; ; {
+		served, err := config.selectServedRealm()
+		if err != nil {
+			return err
+		}
+		n := &node{config: served, roles: config.describeRoles(), isContinued: isContinued, options: options}
+		if err = n.serveRealm(ctx); !errors.Is(err, store.ErrRoleChanged) && !errors.Is(err, store.ErrRecovering) {
+			return err
+		}
+		if ctx.Err() != nil {
+			return nil
+		}
+		slog.Warn("restarting", "reason", err)
+		isContinued = n.store != nil && n.store.CanContinue()
+	}
+}
+
+// serveRealm is Run until the role or the Raft group changes.
+func (n *node) serveRealm(ctx context.Context) (err error) {
+	config, options := n.config, n.options
+	n.memory = memory.ComputeBudget(config.Archive.URL != "")
 	n.budget = budget.New(n.memory[memory.Clients])
 	n.authority, err = auth.Open(auth.Config{
-		Local: config.identity(), TLS: config.TLS, UsersFile: config.UsersFile,
+		Local: config.identity(), OtherRealm: config.findOtherRealm(), TLS: config.TLS, UsersFile: config.UsersFile,
 		SavedRevocations: filepath.Join(config.DataDirectory, "applied.crl"),
 	})
 	if err != nil {
 		return err
 	}
 	allowsRemote := options.Insecure || config.TLS != nil
-	if err := checkLoopbackUplinks(config.Uplinks); err != nil && !allowsRemote {
+	if err := checkLoopbackUplinks(config); err != nil && !allowsRemote {
 		return err
 	}
 	if n.listeners, err = openListeners(config.resolveListen(), allowsRemote); err != nil {
@@ -89,49 +123,68 @@ func Run(ctx context.Context, config Config, options Options) (err error) {
 func (n *node) openComponents() (err error) {
 	config := n.config
 	n.peers = &transport.Endpoint{Local: config.identity(), Security: n.authority.NodeSecurity(), MaxHandshakes: selectHandshakeLimit()}
-	n.links = &transport.Endpoint{Local: config.identity(), Security: n.authority.NodeSecurity(), MaxHandshakes: selectHandshakeLimit(), AcceptsOtherRealms: true}
+	n.peers.OtherName = config.findOtherRealm()
+	n.links = &transport.Endpoint{Local: config.identity(), Security: n.authority.NodeSecurity(), MaxHandshakes: selectHandshakeLimit(), AcceptsOtherRealms: true, AnyRealmChannel: link.ClaimChannel}
 	peers := routedNetwork{Network: n.peers, routes: config.PeerRoutes}
 	archive, err := config.Archive.open()
 	if err != nil {
 		return err
 	}
 	n.store, err = store.Open(store.Config{
+		RetentionPolicy: model.RetentionPolicy{}, Priority: config.Priority,
 		Archive: archive, Retention: config.Retention, HasNoUplink: len(config.Uplinks) == 0,
 		FS: &n.environment.disk, Directory: config.DataDirectory, Now: n.environment.now,
-		Realm: config.Realm, Node: config.Node, Members: config.Members, Network: peers,
-		Consensus: consensus.Config{ClockStepDelay: config.ClockStepDelay, HasLinks: n.listeners.link != nil || len(config.Uplinks) > 0},
+		Realm: config.Realm, Node: config.Node, Members: config.Members, Roles: n.roles, Network: peers,
+		Consensus: consensus.Config{
+			IsContinued: n.isContinued, CommitInterval: config.CommitInterval, ClockStepDelay: config.ClockStepDelay,
+			HasLinks: n.listeners.link != nil || len(config.Uplinks) > 0,
+		},
 		Resources: indexedlog.ResourceOptions{Memory: n.memory},
 	})
 	if err != nil {
 		return err
 	}
 	n.peers.MinFormat = func() format.Version { return n.store.Consensus().Status().FormatVersion }
+	n.openDirectory()
 	n.shipper, err = shipping.New(shipping.Config{
 		Health: healthSource{node: n, startedAt: time.Now().UTC().Truncate(time.Second)},
 		Realm:  config.Realm, Node: config.Node, Store: n.store, Budget: n.budget, Peers: peers, Links: n.links,
 		FS: &n.environment.disk, Directory: config.DataDirectory,
 		AcceptsLinks: n.listeners.link != nil, Uplinks: config.Uplinks, Relays: config.Relays, Exports: config.Exports,
+		Failover: config.describeFailover(), Notary: n.authority, Records: n.directory,
 		MinPlacedEvents: config.MinPlacedEvents, AuthorizeForwarded: config.resolveRemoteAppends().Authorize,
+		ServeChunk: func(ctx context.Context, remote string, request []byte) []byte {
+			return n.chunkStore.ServeLink(ctx, remote, request)
+		},
+		AwaitsResults: func(ctx context.Context, realm string) bool { return n.orchestrator.AwaitsResults(ctx, realm) },
 	})
 	if err != nil {
 		return errors.Join(err, n.store.Close())
 	}
+	n.store.SetCopySearch(n.shipper.SearchCopies)
 	n.service = service.New(service.Config{Store: n.store, Consensus: n.store.Consensus(), Shipper: n.shipper, Release: n.options.Release})
+	n.openChunkStore(peers)
 	n.orchestrator = orchestrator.New(orchestrator.Config{
-		Store: n.service, Realm: config.Realm, Node: config.Node,
+		Store: service.AssumeCurrentHistory(n.service), Realm: config.Realm, Node: config.Node,
 		Leadership: n.readLeadership, Now: n.store.Consensus().Now,
 		HeartbeatInterval: config.Builds.HeartbeatInterval, LeaseTimeout: config.Builds.LeaseTimeout,
 		TrustedRealms: config.Builds.TrustedRealms, AreExported: n.shipper.ArePartitionsExported, ReadBuildState: n.store.ReadBuildState, ReadListStart: n.store.ReadListStart,
-		HidesLineage: n.shipper.HidesLineage, MapLinkSerials: n.shipper.MapLinkSerials,
+		HidesLineage: n.shipper.HidesLineage, AwaitsOutput: n.chunkStore.AwaitsOutput, LacksOutput: n.chunkStore.LacksOutput,
 		FS: &n.environment.disk, Directory: filepath.Join(config.DataDirectory, "builds"), DeclareOrigin: n.shipper.DeclareOrigin,
+		ReadView:            func() orchestrator.StoreView { return n.store.View() },
+		ListAbandonedRanges: n.store.ListAbandonedRanges,
 	})
+	n.connectDirectory()
+	if err := n.openEnrollment(); err != nil {
+		return errors.Join(err, n.store.Close())
+	}
 	n.connectAPIs()
 	return nil
 }
 
 func (n *node) readLeadership() (isLeader bool, changed <-chan struct{}) {
 	changed = n.store.Consensus().Changed()
-	return n.store.Consensus().Status().State == api.StateLeader, changed
+	return n.store.Consensus().Status().State == api.StateLeader && !n.store.IsSuperseded(), changed
 }
 
 func (n *node) releaseMemoryWhenIdle(ctx context.Context) error {
@@ -146,11 +199,17 @@ func (n *node) limitSocketBuffers(ctx context.Context) error {
 
 func (n *node) listComponents() []func(context.Context) error {
 	components := []func(context.Context) error{
-		n.authority.Run, n.store.Run, n.shipper.Run, n.orchestrator.Run, n.serveGRPC, n.serveHTTP, n.releaseMemoryWhenIdle, n.limitSocketBuffers,
+		n.authority.Run, n.directory.Run, n.audit.Run, n.store.Run, n.shipper.Run, n.orchestrator.Run, n.chunkStore.Run, n.serveGRPC, n.serveHTTP, n.releaseMemoryWhenIdle, n.limitSocketBuffers,
 		func(ctx context.Context) error { return n.peers.Serve(ctx, n.listeners.peer) },
+	}
+	if n.listeners.mqtt != nil {
+		components = append(components, n.serveMQTT)
 	}
 	if n.listeners.link != nil {
 		components = append(components, func(ctx context.Context) error { return n.links.Serve(ctx, n.listeners.link) })
+	}
+	if n.listeners.kafka != nil {
+		components = append(components, n.serveKafka)
 	}
 	return components
 }

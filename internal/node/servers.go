@@ -10,6 +10,7 @@ import (
 	"github.com/kolvana/realmlog/internal/auth/httpguard"
 	"github.com/kolvana/realmlog/internal/base/socket"
 	"github.com/kolvana/realmlog/internal/server/access"
+	"github.com/kolvana/realmlog/internal/server/auditing"
 	"github.com/kolvana/realmlog/internal/server/console"
 	"github.com/kolvana/realmlog/internal/server/grpcapi"
 	"github.com/kolvana/realmlog/internal/server/httpapi"
@@ -27,7 +28,11 @@ const (
 
 func (n *node) connectAPIs() {
 	n.backend, n.builds, n.maintenance = n.service, n.orchestrator, service.NewMaintenance(n.store, n.shipper)
+	n.administration, n.chunks = n.directory, n.chunkStore
 	if n.authority.RequiresCredentials() {
+		n.backend, n.builds, n.maintenance = auditing.NewBackend(n.backend, n.audit), auditing.NewBuilds(n.builds, n.audit), auditing.NewMaintenance(n.maintenance, n.audit)
+		n.chunks = access.NewOutputChunks(n.chunks, n.service, n.config.Realm)
+		n.administration = access.NewAdministration(auditing.NewAdministration(n.administration, n.audit))
 		n.backend, n.builds, n.maintenance = access.NewBackend(n.backend), access.NewBuilds(n.builds, n.config.Realm), access.NewMaintenance(n.maintenance)
 	}
 	n.replayMeter = metrics.NewReplayMeter(n.backend)
@@ -41,25 +46,34 @@ func (n *node) newAdmission() service.Admission {
 
 func (n *node) serveGRPC(ctx context.Context) error {
 	options := access.NewServerOptions(n.authority, kurrentapi.ListDiscoveryMethods()...)
+	if n.config.Failover != nil {
+		options = append(options, grpcapi.RequireRealm(n.config.Realm)...)
+	}
 	server := grpcapi.NewServer(grpcapi.Config{
 		Backend: n.backend, StatusChanged: n.store.Consensus().Changed, Admission: n.newAdmission(), Builds: n.builds, Maintenance: n.maintenance,
-		ReadFormatVersion: n.store.FormatVersion,
 	}, options...)
+	grpcapi.RegisterAdministration(server, n.administration)
+	grpcapi.RegisterOutputChunks(server, n.chunks)
+	grpcapi.RegisterEnrollment(server, n.connectEnrollment())
 	kurrentapi.Register(server, n.backend, n.config.Realm)
 	context.AfterFunc(ctx, server.Stop)
 	return server.Serve(n.budget.WrapListener(socket.WrapListener(n.listeners.grpc), selectConnectionLimit()))
 }
 
 func (n *node) serveHTTP(ctx context.Context) error {
-	routes := console.ListRoutes(n.backend, n.builds)
+	routes := console.ListRoutes(console.Config{
+		Realm: n.config.Realm, RequiresCredentials: n.authority.RequiresCredentials(), Store: n.backend, Builds: n.builds, ReadLocalHealth: n.shipper.ReadLocalHealth,
+	})
 	routes["GET /metrics"] = metrics.NewHandler(metrics.Sources{
 		Store: n.store, Budget: n.budget, Service: n.service, Orchestrator: n.orchestrator, Appends: n.appendMeter, Replays: n.replayMeter, CertificateExpiry: n.authority.CertificateExpiry,
+		CountLinkEvents: n.shipper.CountLinkEvents,
 	})
 	if n.options.FaultInjection {
 		n.environment.addDebugRoutes(routes)
 	}
 	handler := httpapi.NewHandler(httpapi.Config{
 		Backend: n.backend, Scheduler: n.store.Scheduler(), Admission: n.newAdmission(), Builds: n.builds, Maintenance: n.maintenance, Routes: routes,
+		Administration: n.administration, Enrollment: n.connectEnrollment(), Chunks: n.chunks,
 	})
 	limited := n.budget.WrapListener(n.listeners.http, selectConnectionLimit())
 	listener := headerListener{Listener: limited, tlsConfig: n.authority.ClientPortTLS()}

@@ -74,6 +74,8 @@ func (b *bucket) convertError(operation, key string, err error) error {
 		if response.XMLName.Local == "" {
 			err = errors.New("status 404 without an S3 error document")
 		}
+	case minio.InvalidObjectState:
+		err = ErrColdStorage
 	case minio.InvalidRange:
 		err = io.EOF
 	case minio.PreconditionFailed:
@@ -179,12 +181,32 @@ func (b *bucket) List(ctx context.Context, prefix, after string) iter.Seq2[Objec
 	}
 }
 
-func (b *bucket) Delete(ctx context.Context, key string) error {
-	if err := validateKey(key); err != nil {
-		return err
+func (b *bucket) Delete(ctx context.Context, keys ...string) error {
+	objects := make([]minio.ObjectInfo, len(keys))
+	for index, key := range keys {
+		if err := validateKey(key); err != nil {
+			return err
+		}
+		objects[index].Key = b.prefix + key
 	}
-	err := b.convertError("delete", key, b.client.RemoveObject(ctx, b.name, b.prefix+key, minio.RemoveObjectOptions{}))
-	if errors.Is(err, fs.ErrNotExist) {
+	if len(keys) == 1 {
+		return b.convertDeletionError(keys[0], b.client.RemoveObject(ctx, b.name, objects[0].Key, minio.RemoveObjectOptions{}))
+	}
+	results, err := b.client.RemoveObjectsWithIter(ctx, b.name, slices.Values(objects), minio.RemoveObjectsOptions{})
+	if err != nil {
+		return b.convertDeletionError(keys[0], err)
+	}
+	for result := range results {
+		if err := b.convertDeletionError(cmp.Or(strings.TrimPrefix(result.ObjectName, b.prefix), keys[0]), result.Err); err != nil {
+			return err
+		}
+	}
+	// The library ends a canceled deletion as if it were complete.
+	return ctx.Err()
+}
+
+func (b *bucket) convertDeletionError(key string, err error) error {
+	if err = b.convertError("delete", key, err); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	return err

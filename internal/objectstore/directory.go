@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"iter"
 	"os"
@@ -28,9 +29,12 @@ const (
 // directory is a store in a filesystem with hard links.
 type directory struct {
 	// path is absolute, and must exist.
-	path string
+	path  string
+	calls callLimiter
 
 	mutex sync.Mutex
+	// mountPoint must be mounted. It is empty before SetMountPoint or the first request.
+	mountPoint string
 	// root is what the last request found at path.
 	root             fs.FileInfo
 	mountChangeCount uint64
@@ -45,15 +49,33 @@ func CreateDirectory(location string) error {
 	return nil
 }
 
-func (d *directory) resolveKey(ctx context.Context, key string) (string, error) {
-	return filepath.Join(d.path, key), cmp.Or(validateKey(key), d.checkRoot(ctx))
+// accessFile passes the path of key to access, which runs as a blocking call.
+func (d *directory) accessFile(ctx context.Context, key string, access func(path string) ([]byte, error)) ([]byte, error) {
+	if err := validateKey(key); err != nil {
+		return nil, err
+	}
+	return runBlockingCall(ctx, d.calls, func() ([]byte, error) {
+		if err := d.checkRoot(); err != nil {
+			return nil, err
+		}
+		return access(filepath.Join(d.path, key))
+	})
 }
 
 // checkRoot never returns fs.ErrNotExist, which would mean that an object is missing.
-func (d *directory) checkRoot(ctx context.Context) error {
+func (d *directory) checkRoot() error {
+	d.mutex.Lock()
+	mountPoint := d.mountPoint
+	d.mutex.Unlock()
 	root, err := os.Stat(d.path)
+	if err == nil && mountPoint == "" {
+		mountPoint, err = findMountPoint(d.path)
+	}
 	if err != nil {
 		return errors.New(err.Error() + "; create or mount that directory")
+	}
+	if !isMounted(mountPoint) {
+		return fmt.Errorf("%s is not mounted; mount its filesystem, or set archive.mount_point to / if %s is an ordinary directory", mountPoint, d.path)
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -61,7 +83,8 @@ func (d *directory) checkRoot(ctx context.Context) error {
 		d.mountChangeCount++
 	}
 	d.root = root
-	return ctx.Err()
+	d.mountPoint = mountPoint
+	return nil
 }
 
 // CountMountChanges implements MountObserver.
@@ -81,10 +104,11 @@ func (d *directory) Replace(ctx context.Context, key string, data []byte) error 
 }
 
 func (d *directory) writeFile(ctx context.Context, key string, data []byte, publish func(temporaryPath, path string) error) error {
-	path, err := d.resolveKey(ctx, key)
-	if err != nil {
-		return err
-	}
+	_, err := d.accessFile(ctx, key, func(path string) ([]byte, error) { return nil, writeAndPublish(path, data, publish) })
+	return err
+}
+
+func writeAndPublish(path string, data []byte, publish func(temporaryPath, path string) error) error {
 	system, parent := new(vfs.OS), filepath.Dir(path)
 	if err := system.MkdirAll(parent); err != nil {
 		return err
@@ -104,11 +128,14 @@ func (d *directory) writeFile(ctx context.Context, key string, data []byte, publ
 }
 
 // DeleteAbandonedUploads implements UploadCleaner.
-func (d *directory) DeleteAbandonedUploads(key string) {
-	if validateKey(key) != nil {
-		return
-	}
-	parent := filepath.Dir(filepath.Join(d.path, key))
+func (d *directory) DeleteAbandonedUploads(ctx context.Context, key string) {
+	_, _ = d.accessFile(ctx, key, func(path string) ([]byte, error) {
+		deleteOldUploadFiles(filepath.Dir(path))
+		return nil, nil
+	})
+}
+
+func deleteOldUploadFiles(parent string) {
 	entries, _ := os.ReadDir(parent)
 	for _, entry := range entries {
 		if !strings.HasPrefix(entry.Name(), uploadFilePrefix) {
@@ -121,34 +148,25 @@ func (d *directory) DeleteAbandonedUploads(key string) {
 }
 
 func (d *directory) Read(ctx context.Context, key string) ([]byte, error) {
-	path, err := d.resolveKey(ctx, key)
-	if err != nil {
-		return nil, err
-	}
-	return os.ReadFile(path)
+	return d.accessFile(ctx, key, os.ReadFile)
 }
 
 func (d *directory) ReadRange(ctx context.Context, key string, buffer []byte, offset int64) error {
-	path, err := d.resolveKey(ctx, key)
-	if err != nil {
-		return err
-	}
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	_, err = file.ReadAt(buffer, offset)
-	return errors.Join(err, file.Close())
+	data, err := d.accessFile(ctx, key, func(path string) ([]byte, error) {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		data := make([]byte, len(buffer))
+		_, err = file.ReadAt(data, offset)
+		return data, errors.Join(err, file.Close())
+	})
+	copy(buffer, data)
+	return err
 }
 
 func (d *directory) List(ctx context.Context, prefix, after string) iter.Seq2[Object, error] {
-	return func(yield func(Object, error) bool) {
-		if err := d.checkRoot(ctx); err != nil {
-			yield(Object{}, err)
-			return
-		}
-		d.listBelow("", prefix, after, yield)
-	}
+	return func(yield func(Object, error) bool) { d.listBelow(ctx, "", prefix, after, yield) }
 }
 
 // formatKeyElement ends the name of a directory with a slash, which gives it the position of its keys in byte order.
@@ -159,8 +177,13 @@ func formatKeyElement(entry fs.DirEntry) string {
 	return entry.Name()
 }
 
-func (d *directory) listBelow(parent, prefix, after string, yield func(Object, error) bool) (continues bool) {
-	entries, err := os.ReadDir(filepath.Join(d.path, parent))
+func (d *directory) listBelow(ctx context.Context, parent, prefix, after string, yield func(Object, error) bool) (continues bool) {
+	entries, err := runBlockingCall(ctx, d.calls, func() ([]fs.DirEntry, error) {
+		if err := d.checkRoot(); err != nil {
+			return nil, err
+		}
+		return os.ReadDir(filepath.Join(d.path, parent))
+	})
 	if err != nil {
 		yield(Object{}, err)
 		return false
@@ -172,11 +195,11 @@ func (d *directory) listBelow(parent, prefix, after string, yield func(Object, e
 		case strings.HasPrefix(entry.Name(), "."), key == fsckDirectory:
 		case entry.IsDir():
 			canMatch := (strings.HasPrefix(key, prefix) || strings.HasPrefix(prefix, key)) && (key > after || strings.HasPrefix(after, key))
-			if canMatch && !d.listBelow(key, prefix, after, yield) {
+			if canMatch && !d.listBelow(ctx, key, prefix, after, yield) {
 				return false
 			}
 		case strings.HasPrefix(key, prefix) && key > after:
-			info, err := entry.Info()
+			info, err := runBlockingCall(ctx, d.calls, entry.Info)
 			if errors.Is(err, fs.ErrNotExist) {
 				continue
 			}
@@ -192,13 +215,12 @@ func (d *directory) listBelow(parent, prefix, after string, yield func(Object, e
 	return true
 }
 
-func (d *directory) Delete(ctx context.Context, key string) error {
-	path, err := d.resolveKey(ctx, key)
-	if err != nil {
-		return err
-	}
-	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
-		return err
+func (d *directory) Delete(ctx context.Context, keys ...string) error {
+	for _, key := range keys {
+		_, err := d.accessFile(ctx, key, func(path string) ([]byte, error) { return nil, os.Remove(path) })
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package objectstore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"iter"
@@ -12,10 +13,13 @@ import (
 	"time"
 )
 
-// Store is a set of objects that are written whole. Methods are safe for concurrent use.
+// ErrColdStorage means that the storage class of an object allows no immediate read.
+var ErrColdStorage = errors.New("the object is in a storage class without immediate reads; restore it, and remove the lifecycle rule")
+
+// Store is a set of objects that are written whole. Methods are safe for concurrent use, and return once their context is done.
 //
 // A key is a relative path with slashes, whose elements do not start with a dot. No key is a directory of another.
-// A missing object is fs.ErrNotExist. After any other error of Create or Delete, the change may have taken effect.
+// A missing object is fs.ErrNotExist. After any other error of Create or Delete, the change may take effect, also later.
 type Store interface {
 	// Create stores data durably unless key exists, which is fs.ErrExist. Of concurrent calls for one key,
 	// at most one succeeds. A call whose first answer was lost can find its own object, so compare the content.
@@ -27,8 +31,8 @@ type Store interface {
 	ReadRange(ctx context.Context, key string, buffer []byte, offset int64) error
 	// List yields, in byte order, the objects whose keys start with prefix and are greater than after. It ends at an error.
 	List(ctx context.Context, prefix, after string) iter.Seq2[Object, error]
-	// Delete also succeeds if key does not exist.
-	Delete(ctx context.Context, key string) error
+	// Delete removes 1 to 1,000 objects in any order, with one request. It also succeeds for a key that does not exist.
+	Delete(ctx context.Context, keys ...string) error
 }
 
 // MountObserver is a Store whose requests can reach different filesystems.
@@ -40,7 +44,7 @@ type MountObserver interface {
 // UploadCleaner is a Store in which an interrupted write leaves data that List omits.
 type UploadCleaner interface {
 	// DeleteAbandonedUploads deletes the old data of such writes beside the object key, which need not exist. It ignores errors.
-	DeleteAbandonedUploads(key string)
+	DeleteAbandonedUploads(ctx context.Context, key string)
 }
 
 // Object is an entry of a listing.
@@ -59,7 +63,7 @@ func Open(location string) (Store, error) {
 	case parsed.Scheme == "s3" && parsed.Host != "":
 		return openBucket(parsed.Host, strings.Trim(parsed.Path, "/"))
 	case parsed.Scheme == "file" && parsed.Host == "" && filepath.IsAbs(parsed.Path):
-		return &directory{path: filepath.Clean(parsed.Path)}, nil
+		return &directory{path: filepath.Clean(parsed.Path), calls: make(callLimiter, maxBlockingCalls)}, nil
 	}
 	// The text is not repeated, because it may contain a password.
 	return nil, fmt.Errorf("the URL must be s3://BUCKET/PREFIX or file:///DIRECTORY, without credentials or a query: %w", fs.ErrInvalid)

@@ -54,7 +54,7 @@ func (q *query) checkNewRequest(kind model.Kind, name string) error {
 		job, _ = state.ActiveJobs().FindJob(name)
 		refusal = model.CheckOpenCount(q.config.Realm, kind, state.CountOpenFor(kind, q.config.Realm))
 		if owner := partition.Realm(name); refusal == nil && kind == model.KindTaint {
-			refusal = model.CheckOpenCount(owner, kind, state.CountOutgoingTaints(owner))
+			refusal = model.CheckOpenCount(owner, kind, state.CountOutgoingTaints()[owner])
 		}
 	})
 	switch owner := partition.Realm(name); {

@@ -12,17 +12,16 @@ import (
 // CreateBackfill implements api.Builds.
 func (o *Orchestrator) CreateBackfill(ctx context.Context, request api.CreateBackfillRequest) (api.Backfill, error) {
 	q := o.newQuery(ctx)
+	if hasRealmPattern(request.Partition) {
+		return q.createBackfillOperation(request)
+	}
 	partitions, zoneErr := q.resolveZone(request.Partition)
 	created := model.BackfillCreated{Partition: partitions, Priority: request.Priority, MaxActive: request.MaxActive}
 	names, rangeErr := created.ParsePartitions()
 	id, err := resolveID(request.ID)
 	err = cmp.Or(err, zoneErr, rangeErr, created.ValidateOptions())
 	if err == nil {
-		firstNames := make([]string, min(names.Len(), maxRemoteLineageCost))
-		for index := range firstNames {
-			firstNames[index] = names.At(index)
-		}
-		err = q.admitRequest(model.KindBackfill, id, firstNames...)
+		err = q.admitRequest(model.KindBackfill, id, listFirstNames(names, maxRemoteLineageCost)...)
 	}
 	if err != nil {
 		return api.Backfill{}, err
@@ -76,20 +75,10 @@ func describeBackfill(q *query, realm, id string) (backfill api.Backfill, openSt
 		backfill.State, backfill.EndedAt, backfill.Message = api.BackfillFailed, last.Time, progress.Message
 	}
 	if backfill.State.IsTerminal() {
-		return backfill, "", model.IgnoreLost(err)
+		return backfill, "", err
 	}
 	backfill.PendingDelivery = backfill.State == api.BackfillPending || last.Type == model.TypeBackfillCancelRequested
 	return backfill, openStream, err
-}
-
-// describeListedBackfill shows a backfill whose events at its owner are lost without a state, so that it does not fail the list.
-func describeListedBackfill(q *query, realm, id string) (api.Backfill, string, error) {
-	backfill, openStream, err := describeBackfill(q, realm, id)
-	if !model.IsLost(err) || backfill.ID == "" {
-		return backfill, openStream, err
-	}
-	backfill.State, backfill.PendingDelivery, backfill.Message = "", false, describeLostState(err)
-	return backfill, openStream, nil
 }
 
 func (q *query) addBackfillProgress(backfill *api.Backfill) (ownerStream string, err error) {
@@ -98,6 +87,10 @@ func (q *query) addBackfillProgress(backfill *api.Backfill) (ownerStream string,
 	})
 	if api.CodeOf(err) == api.CodeEventIDConflict {
 		backfill.State, backfill.EndedAt, backfill.Message = api.BackfillFailed, backfill.CreatedAt, api.AsError(err, api.CodeInternal).Message
+		return ownerStream, nil
+	}
+	if model.IsLost(err) {
+		backfill.State, backfill.Message = api.BackfillUnknown, describeLostState(err)
 		return ownerStream, nil
 	}
 	// The first event has no counts, and decodes to zeros.
@@ -116,7 +109,11 @@ func (q *query) addBackfillProgress(backfill *api.Backfill) (ownerStream string,
 
 // GetBackfill implements api.Builds.
 func (o *Orchestrator) GetBackfill(ctx context.Context, request api.GetRequest) (api.Backfill, error) {
-	return getItem(o.newQuery(ctx), describeBackfill, request)
+	q := o.newQuery(ctx)
+	if backfillOperations.isOperation(q, request.ID) {
+		return backfillOperations.getItem(q, request)
+	}
+	return getItem(q, describeBackfill, request)
 }
 
 // CancelBackfill implements api.Builds.
@@ -126,8 +123,11 @@ func (o *Orchestrator) CancelBackfill(ctx context.Context, request api.CancelReq
 		return api.Backfill{}, err
 	}
 	q := o.newQuery(ctx)
-	backfill, _, err := describeListedBackfill(q, o.config.Realm, id)
-	if err != nil || backfill.State != "" && backfill.State.IsTerminal() {
+	if backfillOperations.isOperation(q, id) {
+		return backfillOperations.cancelItem(q, id, request.Reason)
+	}
+	backfill, _, err := describeBackfill(q, o.config.Realm, id)
+	if err != nil || backfill.State.IsTerminal() {
 		return backfill, err
 	}
 	var progress model.BackfillProgress
@@ -141,18 +141,19 @@ func (o *Orchestrator) CancelBackfill(ctx context.Context, request api.CancelReq
 	if err := q.cancelItem(func(batch *model.Batch) { batch.CancelBackfill(id, backfill.Partition, progress) }); err != nil {
 		return api.Backfill{}, err
 	}
-	return readBack(q, describeListedBackfill, id)
+	return readBack(q, describeBackfill, id)
 }
 
 // ListBackfills implements api.Builds.
 func (o *Orchestrator) ListBackfills(ctx context.Context, request api.BuildListRequest) (list api.BackfillList, err error) {
 	q := o.newQuery(ctx)
 	list.Backfills, list.Next, err = listing[api.Backfill]{
-		kind: model.KindBackfill, hasPartition: true, describe: describeListedBackfill,
-		states: formatStates(api.StateActive, api.BackfillPending, api.BackfillRunning, api.BackfillSucceeded, api.BackfillFailed, api.BackfillCanceled),
-		scan:   q.scanByEventType(model.KindBackfill, model.TypeBackfillCreated),
+		kind: model.KindBackfill, hasPartition: true, describe: describeBackfill,
+		states: formatStates(api.StateActive, api.BackfillPending, api.BackfillRunning, api.BackfillUnknown,
+			api.BackfillSucceeded, api.BackfillFailed, api.BackfillCanceled),
+		scan: q.scanByEventType(model.KindBackfill, model.TypeBackfillCreated),
 		readFields: func(backfill api.Backfill) listFields {
-			return listFields{state: string(backfill.State), isActive: backfill.State == "" || !backfill.State.IsTerminal(), partition: backfill.Partition}
+			return listFields{state: string(backfill.State), isActive: !backfill.State.IsTerminal(), partition: backfill.Partition}
 		},
 	}.readPage(q, request)
 	return list, err

@@ -105,6 +105,7 @@ func (c *steppedClock) requireTimelyBuilds(start time.Time) {
 }
 
 func TestTicksThatFiredEarlyFireAgain(t *testing.T) {
+	t.Parallel()
 	for _, offset := range []time.Duration{time.Hour, year, -time.Hour, -year} {
 		for _, restart := range []string{"never", "at the error", "during the error", "at the correction", "after the correction"} {
 			t.Run(fmt.Sprint(offset, " restart ", restart), func(t *testing.T) {
@@ -130,6 +131,7 @@ func TestTicksThatFiredEarlyFireAgain(t *testing.T) {
 }
 
 func TestRandomClockErrorsLeaveNoTickEarlyOrMissed(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(20) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			runWithSteppedClock(t, func(_ *testing.T, site *testRealm, clock *steppedClock) {
@@ -295,6 +297,7 @@ func (c linkedClocks) requireTimelyBuilds() {
 }
 
 func TestEarlyInputsOfAnotherRealmAreRetracted(t *testing.T) {
+	t.Parallel()
 	// The link is down from the first phase until the second. The error starts in phase 0, and is corrected in phase 2.
 	for name, outage := range map[string][2]int{
 		"never": {}, "during the error": {0, 2}, "during the correction": {2, 4}, "during both": {0, 4}, "from the middle of the error": {1, 12},
@@ -389,7 +392,7 @@ func TestRunForAWantThatPrecedesTheEarlyWantStaysBuilt(t *testing.T) {
 		expected := c.site.getPartition(rollup)
 		c.hqClock.setOffset(0)
 		advanceTime(time.Minute)
-		require.Len(t, call(t, c.site.ListTaints, api.BuildListRequest{State: string(api.TaintApplied)}).Taints, 1)
+		require.Len(t, call(t, c.site.ListTaints, api.BuildListRequest{State: string(api.TaintApplied)}).Taints, 2, "the ticks that are due, and the others")
 		require.Equal(t, expected, c.site.getPartition(rollup))
 	})
 }
@@ -491,36 +494,8 @@ func TestTicksOfAPowerCutFireBeforeAChangedScheduleIsImported(t *testing.T) {
 	})
 }
 
-// An owner of format version 1 does not decode the field early_want.
-func TestOwnerThatIgnoresTheEarlyWantTaintsTheRequestedPartition(t *testing.T) {
-	runWithLinkedClocks(t, func(t *testing.T, c linkedClocks) {
-		c.site.stopNode()
-		c.site.settings.Store = storeWithoutEarlyWants{c.site.store}
-		c.site.startNode()
-		c.hqClock.setOffset(time.Hour)
-		advanceTime(6 * time.Minute)
-		c.hqClock.setOffset(0)
-		advanceTime(5 * time.Minute)
-		c.hqClock.requireTimelyBuilds(c.start)
-		require.Len(t, c.site.readRuns().ForPartition("site/rollup/2000-01-01T00:05"), 2)
-		require.Len(t, c.site.readRuns().ForPartition("site/rollup/2000-01-01T00:10"), 2)
-		require.Equal(t, api.PartitionTainted, c.site.getPartition("site/rollup/2000-01-01T00:15").State)
-		require.Equal(t, api.PartitionBuilt, c.site.getPartition("site/input/2000-01-01T00:15").State)
-		c.site.requireIdle()
-	})
-}
-
-type storeWithoutEarlyWants struct{ *buildtest.Store }
-
-func (s storeWithoutEarlyWants) ReadStream(ctx context.Context, request api.ReadStreamRequest) (api.StreamPage, error) {
-	page, err := s.Store.ReadStream(ctx, request)
-	for index, event := range page.Events {
-		page.Events[index].Data = []byte(strings.ReplaceAll(string(event.Data), `"early_want"`, `"unknown"`))
-	}
-	return page, err
-}
-
 func TestRandomClockErrorsOfTwoRealmsLeaveNoInputEarly(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			runWithLinkedClocks(t, func(_ *testing.T, c linkedClocks) {

@@ -37,8 +37,8 @@ func TestCorrectionRebuildsAPartitionWhoseFailureIsDeferred(t *testing.T) {
 }
 
 func TestCorrectionRebuildsAFailedConsumerWhoseLaterWantHasExpired(t *testing.T) {
-	for state, duration := range map[api.PartitionState]time.Duration{api.PartitionFailed: 0, api.PartitionMissing: time.Minute} {
-		t.Run(string(state), func(t *testing.T) {
+	for ending, duration := range map[string]time.Duration{"failed": 0, "canceled": time.Minute} {
+		t.Run(ending, func(t *testing.T) {
 			runInVirtualTime(t, func(t *testing.T, site *testRealm) {
 				site.applyJobs(hourlyRollupJob, newJob("forecast", "rollup/1"), newJob("report", "forecast"))
 				site.startWorker("w", 1)
@@ -50,8 +50,10 @@ func TestCorrectionRebuildsAFailedConsumerWhoseLaterWantHasExpired(t *testing.T)
 					return duration, model.NewRunFailure(model.ReasonExitStatus, "the reading is wrong")
 				})
 				site.awaitWant(call(t, site.CreateWant, api.CreateWantRequest{Partition: "site/forecast", TTL: api.Duration(500 * time.Millisecond)}).ID, api.WantExpired)
+				// A canceled rebuild is repeated, and fails.
+				advanceTime(5 * time.Minute)
 				site.requireIdle()
-				require.Equal(t, state, site.getPartition("site/forecast").State)
+				require.Equal(t, api.PartitionFailed, site.getPartition("site/forecast").State)
 
 				site.setFailingPartitions()
 				site.appendReading("sensor/1/corrected", "{}")
@@ -87,7 +89,7 @@ func TestCorrectionRebuildsAConsumerThatHasReportedAWrongInput(t *testing.T) {
 				site.setDiscoveredInput("site/part/wrong", wrongDuration)
 				site.appendReading("sensor/1/wrong", "{}")
 				advanceTime(3 * time.Minute)
-				require.Equal(t, api.PartitionTainted, site.getPartition("site/summary").State)
+				require.Equal(t, api.PartitionStale, site.getPartition("site/summary").State)
 
 				site.setDiscoveredInput("site/part/valid", wrongDuration)
 				site.appendReading("sensor/1/corrected", "{}")

@@ -3,7 +3,6 @@ package orchestrator
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -13,10 +12,7 @@ import (
 	"github.com/kolvana/realmlog/internal/orchestrator/partition"
 )
 
-const (
-	maxBlockerCount = 200
-	maxLineageReads = 100_000
-)
+const maxBlockerCount = 200
 
 // diagnosis is what the scheduler of a partition's realm would find. For
 // another realm it lacks what only that realm's State has: retry times, slot use and open taints.
@@ -27,14 +23,17 @@ type diagnosis struct {
 	isFiltered bool
 	// revokedWait says which revoked run the partition waits for, if any.
 	revokedWait string
-	// deferredFailure and needsStaleCheck are those of the partition's target.
+	// deferredFailure is that of the partition's target.
 	deferredFailure *model.DeferredFailure
-	needsStaleCheck bool
+	// currencyWait says which invalid or stale instance the partition waits for. staleInputs are those among its inputs.
+	currencyWait string
+	staleInputs  []string
 	// awaitsRun is true if the target has a want that needs a further run.
 	awaitsRun bool
 }
 
-func (q *query) diagnosePartition(name string) (result diagnosis, err error) {
+// diagnosePartition takes the inputs from readInput. With needsRun, it resolves them although the partition may be built.
+func (q *query) diagnosePartition(name string, readInput model.HeadReader, needsRun bool) (result diagnosis, err error) {
 	var jobs, definedJobs model.JobSet
 	var discoveredInputs []string
 	if partition.Realm(name) != q.config.Realm {
@@ -53,7 +52,7 @@ func (q *query) diagnosePartition(name string) (result diagnosis, err error) {
 		jobs, definedJobs = state.ActiveJobs(), state.DefinedJobs()
 		if target := state.Targets[name]; target != nil {
 			discoveredInputs, result.retryAt, result.deferredFailure = state.ListDiscoveredInputs(target), target.RetryAt, target.DeferredFailure
-			result.needsStaleCheck, result.awaitsRun = state.NeedsStaleCheck(target), target.DeferredFailure == nil
+			result.awaitsRun = target.DeferredFailure == nil
 		}
 		if run := state.FindRevokedRun(name); run != nil {
 			result.revokedWait = fmt.Sprintf("run %s has ended, but its job may still be running; the next run starts once worker %s confirms its exit or the lease of %s elapses",
@@ -63,22 +62,29 @@ func (q *query) diagnosePartition(name string) (result diagnosis, err error) {
 	if err != nil {
 		return result, err
 	}
-	readHead, matchRealms := q.readCachedHead, q.matchRealms
-	if owner := partition.Realm(name); owner != q.config.Realm {
-		readHead, matchRealms = q.readInputOfOtherRealm, func(pattern string) ([]string, error) { return q.reader.MatchDeclaredRealms(owner, pattern) }
+	result.Head, err = q.readCachedHead(name)
+	if err != nil || result.Head.State == api.PartitionBuilt && !needsRun {
+		return result, err
 	}
-	result.Resolution, err = jobs.Resolve(readHead, name, discoveredInputs, definedJobs, matchRealms)
+	readHead, matchRealms := readInput, q.matchRealms
+	if owner := partition.Realm(name); owner != q.config.Realm {
+		readHead = ignoreUnknownRealms(readInput)
+		matchRealms = func(pattern string) ([]string, error) { return q.reader.MatchDeclaredRealms(owner, pattern) }
+	}
+	result.Resolution, err = jobs.ResolveRun(readHead, name, result.Head, discoveredInputs, definedJobs, matchRealms)
 	q.cost += (len(result.Inputs) + len(result.Missing)) / inputsPerRead
 	return result, err
 }
 
-// readInputOfOtherRealm returns a missing partition if its realm is not mirrored here, because the realm that reads it has other mirrors.
-func (q *query) readInputOfOtherRealm(name string) (model.PartitionHead, error) {
-	head, err := q.readCachedHead(name)
-	if api.CodeOf(err) == api.CodeUnknownRealm {
-		return model.PartitionHead{State: api.PartitionMissing}, nil
+// ignoreUnknownRealms returns a missing partition if its realm is not mirrored here, because the realm that reads it has other mirrors.
+func ignoreUnknownRealms(readHead model.HeadReader) model.HeadReader {
+	return func(name string) (model.PartitionHead, error) {
+		head, err := readHead(name)
+		if api.CodeOf(err) == api.CodeUnknownRealm {
+			return model.PartitionHead{State: api.PartitionMissing}, nil
+		}
+		return head, err
 	}
-	return head, err
 }
 
 func (q *query) matchRealms(pattern string) ([]string, error) {
@@ -94,12 +100,14 @@ type explanation struct {
 	*query
 	blockers []api.Blocker
 	visited  map[string]bool
-	lineage  *model.LineageCheck
 }
 
 // ExplainWant implements api.Builds.
 func (o *Orchestrator) ExplainWant(ctx context.Context, request api.GetRequest) (api.WantExplanation, error) {
 	e := explanation{query: o.newQuery(ctx), blockers: []api.Blocker{}, visited: make(map[string]bool)}
+	if wantOperations.isOperation(e.query, request.ID) {
+		return e.explainOperation(request)
+	}
 	want, err := getItem(e.query, describeWant, request)
 	if err == nil {
 		err = e.explainWant(want, 0)
@@ -117,10 +125,9 @@ func (e *explanation) explainWant(want api.Want, depth int) (err error) {
 	case want.PendingDelivery:
 		blocker.Kind = api.BlockerDelivery
 		blocker.Message, err = e.describeDelivery(want)
-	case want.State == api.WantFailed && want.Message == model.DescribeMissingJob(want.Partition):
-		blocker.Kind, blocker.Message = api.BlockerNoJob, want.Message
 	case want.State == api.WantFailed:
-		blocker.Kind, blocker.Message = api.BlockerFailure, want.Message
+		blocker.Message = want.Message
+		blocker.Kind, err = e.classifyFailure(want)
 		if want.RunID != "" {
 			blocker.Message += fmt.Sprintf("; see `realmlog run logs %s`", want.RunID)
 		}
@@ -133,40 +140,16 @@ func (e *explanation) explainWant(want api.Want, depth int) (err error) {
 	return err
 }
 
-// describeDelivery says why the owner of a want's partition may not have answered.
-func (q *query) describeDelivery(want api.Want) (string, error) {
-	owner := partition.Realm(want.Partition)
-	message := fmt.Sprintf("realm %s has not answered the request", owner)
-	if want.Realm == q.config.Realm {
-		switch isConfirmed, err := q.checkDelivery(owner); {
-		case api.IsTransient(err):
-			return "", err
-		case err != nil:
-			message = api.AsError(err, api.CodeInternal).Message
-		case !isConfirmed:
-			message += fmt.Sprintf(", and is not known to mirror realm %s", want.Realm)
-		}
+func (e *explanation) classifyFailure(want api.Want) (api.BlockerKind, error) {
+	stored, err := e.reader.ReadWant(want.Realm, want.ID)
+	if stored != nil && stored.Outcome != nil && stored.Outcome.FailureKind == model.FailureNoJob && stored.Outcome.FailedInput == "" {
+		return api.BlockerNoJob, nil
 	}
-	return q.addLastContact(message, want.Partition)
-}
-
-// addLastContact says, in a message about another realm's partition, how old the information is.
-func (q *query) addLastContact(message, name string) (string, error) {
-	realm := partition.Realm(name)
-	if realm == q.config.Realm {
-		return message, nil
-	}
-	status, err := q.config.Store.Status(q.ctx)
-	for _, mirror := range status.Mirrors {
-		if mirror.Realm == realm && mirror.LastContact != nil {
-			return fmt.Sprintf("%s; %s was last heard from at %s", message, realm, mirror.LastContact.UTC().Format(time.RFC3339)), nil
-		}
-	}
-	return fmt.Sprintf("%s; %s has not been heard from", message, realm), err
+	return api.BlockerFailure, err
 }
 
 func (e *explanation) explainPartition(name string, depth int) error {
-	diagnosis, err := e.diagnosePartition(name)
+	diagnosis, err := e.diagnoseCurrency(name)
 	if api.CodeOf(err) == api.CodeUnknownRealm {
 		message := fmt.Sprintf("its state is unknown, because realm %s does not mirror realm %s; run `realmlog want why` in the realm that reads it", e.config.Realm, partition.Realm(name))
 		e.blockers, e.visited[name] = append(e.blockers, api.Blocker{Kind: api.BlockerScheduler, Partition: name, Depth: depth, Message: message}), true
@@ -178,12 +161,17 @@ func (e *explanation) explainPartition(name string, depth int) error {
 	if diagnosis.Head.State == api.PartitionBuilding || diagnosis.Head.State == api.PartitionFailed {
 		blocker.RunID = diagnosis.Head.RunID
 	}
+	if blocker.Message, err = e.describeBacklogWait(name); blocker.Message != "" || err != nil {
+		blocker.Kind = api.BlockerDelivery
+		e.blockers, e.visited[name] = append(e.blockers, blocker), true
+		return err
+	}
 	blocker.Kind, blocker.Message, err = e.classifyBlocker(name, diagnosis)
 	if err == nil {
 		blocker.Message, err = e.addLastContact(blocker.Message, name)
 	}
 	e.blockers, e.visited[name] = append(e.blockers, blocker), true
-	for _, input := range diagnosis.Missing {
+	for _, input := range slices.Concat(diagnosis.Missing, diagnosis.staleInputs) {
 		if err == nil && !e.visited[input] && len(e.blockers) <= maxBlockerCount {
 			err = e.explainInput(input, depth+1)
 		}
@@ -211,32 +199,57 @@ func (e *explanation) explainInput(input string, depth int) error {
 	return e.explainWant(want, depth)
 }
 
-// findTaintWait returns why a partition that needs nothing else waits for a taint of the local realm, or "".
-func (e *explanation) findTaintWait(name string, d diagnosis) (string, error) {
-	if d.Head.State == api.PartitionBuilding || d.Failure != "" || len(d.Missing) > 0 {
-		return "", nil
+// diagnoseCurrency is diagnosePartition with the results of the model.Evaluator.
+func (e *explanation) diagnoseCurrency(name string) (diagnosis, error) {
+	evaluator, err := e.loadEvaluator(partition.Realm(name))
+	if err != nil {
+		return diagnosis{}, err
 	}
-	if e.lineage == nil {
-		if err := e.withState(e.config.Realm, func(state *model.State) { e.lineage = state.NewLineageCheck() }); err != nil {
-			return "", err
+	status, err := evaluator.EvaluatePartition(name)
+	if err != nil && !model.IsNotExported(err) {
+		return diagnosis{}, err
+	}
+	result, err := e.diagnosePartition(name, evaluator.ReadUsableInstance, status.IsUsable() && status.Staleness >= model.StaleLate)
+	if err != nil || result.Head.State == api.PartitionBuilding {
+		return result, err
+	}
+	result.currencyWait = evaluator.DescribeOpenTaint(name)
+	if status.HasInstance() && status.IsInvalid {
+		result.currencyWait = status.Reason
+	}
+	verdict := status.Verdict
+	for _, name := range slices.Concat(result.Missing, listPartitions(result.Inputs)) {
+		input, err := evaluator.EvaluatePartition(name)
+		switch {
+		case err != nil && !model.IsUnreadable(err):
+			return result, err
+		case input.HasInstance() && input.IsInvalid:
+			result.currencyWait = cmp.Or(result.currencyWait, fmt.Sprintf("its input %s is invalid, and %s", name, input.Reason))
+		case input.HasInstance() && input.Staleness >= model.StaleLate:
+			result.staleInputs = append(result.staleInputs, name)
 		}
-		e.lineage.Budget = maxLineageReads
+		verdict.HiddenRealms = slices.Concat(verdict.HiddenRealms, input.HiddenRealms)
 	}
-	message, err := e.lineage.CheckResolution(e.reader, name, d.Resolution)
-	if errors.Is(err, model.ErrBudgetExhausted) {
-		return "", nil
+	if realm, _ := evaluator.FindUnconfirmedTaint(verdict); realm != "" && len(result.Missing) == 0 {
+		result.currencyWait = cmp.Or(result.currencyWait, fmt.Sprintf("realm %s has yet to apply a taint that may reach it; see `realmlog taint list`", realm))
 	}
-	return message, err
+	return result, nil
+}
+
+func listPartitions(inputs []model.Input) (names []string) {
+	for _, input := range inputs {
+		names = append(names, input.Partition)
+	}
+	return names
 }
 
 func (e *explanation) classifyBlocker(name string, d diagnosis) (kind api.BlockerKind, message string, err error) {
-	taintWait, err := e.findTaintWait(name, d)
 	switch isRemote := partition.Realm(name) != e.config.Realm; {
-	case taintWait != "" || err != nil:
-		return api.BlockerScheduler, taintWait, err
-	case d.Head.State == api.PartitionBuilt && d.needsStaleCheck:
-		return api.BlockerScheduler, "it is built, and waits for a rebuild if it or an input is stale; see `realmlog partition list --state stale`", nil
-	case d.Head.State == api.PartitionBuilt:
+	case d.currencyWait != "":
+		return api.BlockerScheduler, d.currencyWait, nil
+	case len(d.staleInputs) > 0 && len(d.Missing) == 0:
+		return api.BlockerInput, fmt.Sprintf("%d of %d inputs are stale; the first is %s", len(d.staleInputs), len(d.Inputs), d.staleInputs[0]), nil
+	case d.Head.State == api.PartitionBuilt && d.Job == nil:
 		return api.BlockerScheduler, "it is built, and the scheduler has not recorded that yet", nil
 	case d.revokedWait != "":
 		return api.BlockerRunning, d.revokedWait, nil
@@ -261,6 +274,9 @@ func (e *explanation) classifyBlocker(name string, d diagnosis) (kind api.Blocke
 	case isRemote && d.Head.State == api.PartitionFailed:
 		return api.BlockerRetry, fmt.Sprintf("run %s failed: %s; the next attempt has not started", d.Head.RunID, d.Head.Message), nil
 	}
+	if message := e.describeOutputWait(name, d.Inputs); message != "" {
+		return api.BlockerDelivery, message, nil
+	}
 	err = e.withState(partition.Realm(name), func(state *model.State) {
 		var isBackground bool
 		var failures model.FailureHistory
@@ -284,8 +300,6 @@ func describeLiveRun(run api.Run) string {
 
 func (e *explanation) describeCapacity(name string, kind api.BlockerKind, job api.JobInfo) (api.BlockerKind, string) {
 	switch {
-	case kind == api.BlockerWorker && model.NeedsWorkerV2(&job):
-		return kind, fmt.Sprintf("no ready worker has format version 2 and the labels %q, which job %s needs; upgrade the workers, and see `realmlog worker list`", job.Labels, job.Name)
 	case kind == api.BlockerWorker && len(job.Labels) > 0:
 		return kind, fmt.Sprintf("no ready worker has the labels %q of job %s; see `realmlog worker list`", job.Labels, job.Name)
 	case kind == api.BlockerWorker:

@@ -50,7 +50,7 @@ func TestConsumerThatFailedOnAnInputIsRebuiltWithThatInput(t *testing.T) {
 	}
 }
 
-func TestTaintWithoutRebuildLeavesAFailedConsumer(t *testing.T) {
+func TestTaintWithoutRebuildRepeatsNoFailedConsumer(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
 		site.applyJobs(newJob("a"), newJob("b", "a"))
 		site.startWorker("w", 1)
@@ -64,7 +64,7 @@ func TestTaintWithoutRebuildLeavesAFailedConsumer(t *testing.T) {
 		call(t, site.CreateTaint, api.CreateTaintRequest{Partition: "site/a", NoRebuild: true})
 		site.requireIdle()
 		require.Len(t, site.readRuns(), runCount)
-		require.Equal(t, api.PartitionFailed, site.getPartition("site/b").State)
+		require.Equal(t, api.PartitionTainted, site.getPartition("site/b").State, "the input of the failure is invalid")
 	})
 }
 

@@ -2,6 +2,7 @@ package orchestrator
 
 import (
 	"context"
+	"flag"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -33,6 +34,8 @@ type testRealm struct {
 // jobBehavior returns how long a job takes and how it ends.
 type jobBehavior func(run *model.RunScheduled) (time.Duration, model.RunOutcome)
 
+var hasRemoteMirrors = flag.Bool("remote-mirrors", false, "read every mirror in the background, as if a peer stored it")
+
 var success = model.RunOutcome{State: api.RunSucceeded}
 
 func runInVirtualTime(t *testing.T, test func(t *testing.T, site *testRealm)) {
@@ -63,11 +66,17 @@ func startRealm(t *testing.T, name string) *testRealm {
 		Store: r.store, Realm: name, Node: name + "-1", Now: time.Now, FS: vfs.NewMemory(), Directory: "/builds", TrustedRealms: []string{"hq"},
 		Leadership: func() (bool, <-chan struct{}) { return true, nil },
 	}
+	r.settings.ReadView = func() StoreView { return r.store.View() }
+	if *hasRemoteMirrors {
+		r.settings.ReadView = r.readRemoteView
+	}
 	r.setJobDuration(time.Second)
 	t.Cleanup(func() { r.readRuns() })
 	r.startNode()
 	return r
 }
+
+func (r *testRealm) readRemoteView() StoreView { return buildtest.RemoteView{View: r.store.View()} }
 
 func (r *testRealm) startNode() {
 	node := New(r.settings)

@@ -149,6 +149,7 @@ func TestInputFollowsTheRankOfItsBestParent(t *testing.T) {
 }
 
 func TestLongChainOfUnbuiltPartitionsIsBuilt(t *testing.T) {
+	t.Parallel()
 	const length = 1100
 	t.Run("in one realm", func(t *testing.T) {
 		runInVirtualTime(t, func(t *testing.T, site *testRealm) {

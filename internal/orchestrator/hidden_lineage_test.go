@@ -1,19 +1,13 @@
 package orchestrator
 
 import (
-	"context"
-	"fmt"
 	"slices"
-	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/format"
-	"github.com/kolvana/realmlog/internal/orchestrator/buildtest"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
 
@@ -69,7 +63,7 @@ func TestSiteUsesNothingThatATaintReachesThroughAHiddenPartition(t *testing.T) {
 }
 
 func TestCutOffSiteKeepsBuildingFromAHiddenLineageAfterATaint(t *testing.T) {
-	for cutAge, maxDelay := range map[time.Duration]time.Duration{0: 15 * time.Second, time.Minute: 2 * time.Second} {
+	for cutAge, maxDelay := range map[time.Duration]time.Duration{0: 35 * time.Second, time.Minute: 2 * time.Second} {
 		t.Run(cutAge.String(), func(t *testing.T) {
 			runWithHiddenLineage(t, func(t *testing.T, _, site *testRealm, setLinkState func(bool)) {
 				site.build("site/summary/2")
@@ -80,6 +74,11 @@ func TestCutOffSiteKeepsBuildingFromAHiddenLineageAfterATaint(t *testing.T) {
 				id := site.createWant("site/plan")
 				advanceTime(maxDelay)
 				require.Equal(t, api.WantSatisfied, site.getWant(id).State)
+				require.True(t, site.getWant(id).Unconfirmed)
+				setLinkState(true)
+				advanceTime(time.Second)
+				require.False(t, site.build("site/plan").Unconfirmed)
+				site.requireRunCount("site/plan", 1)
 			})
 		})
 	}
@@ -118,23 +117,22 @@ func TestWantFollowsAnAppliedTaintThatReturnsThroughAHiddenPartition(t *testing.
 	})
 }
 
-func TestCutOffSiteUsesNothingThatItsTaintReachesThroughAHiddenPartition(t *testing.T) {
+func TestCutOffSiteSaysThatItsTaintMayReachAnOutcomeAndRepairsItAfterTheHeal(t *testing.T) {
 	runWithHiddenLineage(t, func(t *testing.T, _, site *testRealm, setLinkState func(bool)) {
-		invalid := site.getPartition("site/forecast")
 		setLinkState(false)
 		advanceTime(time.Minute)
 		call(t, site.CreateTaint, api.CreateTaintRequest{Partition: "site/rollup/1"})
-		forecastID, planID := site.createWant("site/forecast"), site.createWant("site/plan")
-		advanceTime(time.Minute)
+		advanceTime(time.Hour)
 		site.restartNode()
-		site.build("site/summary/1")
-		for _, id := range []string{forecastID, planID} {
-			site.requireBlocked(id, "realm hq has tainted hq/total, whose input site/rollup/1 is invalid")
-		}
+		require.False(t, site.build("site/summary/1").Unconfirmed)
+		unconfirmed := []api.Want{site.build("site/forecast"), site.build("site/plan")}
 		setLinkState(true)
-		require.NotEqual(t, invalid.RunID, site.awaitWant(forecastID, api.WantSatisfied).RunID)
-		site.awaitWant(planID, api.WantSatisfied)
-		site.requireRunCount("site/plan", 1)
+		site.requireIdle()
+		for _, want := range unconfirmed {
+			require.True(t, want.Unconfirmed)
+			site.requireRunCount(want.Partition, 2)
+			require.False(t, site.build(want.Partition).Unconfirmed)
+		}
 	})
 }
 
@@ -149,13 +147,15 @@ func TestWantReflectsALateEventWhoseLineagePassesThroughAHiddenPartition(t *test
 		outdated := site.getPartition("site/forecast")
 		site.addRollupSources()
 		site.appendReading("sensor/1/late", "{}")
-		require.NotEqual(t, outdated.RunID, site.build("site/forecast").RunID)
+		want := site.build("site/forecast")
+		require.NotEqual(t, outdated.RunID, want.RunID)
+		require.False(t, want.Stale || want.Unconfirmed)
 		hq.requireRunCount("hq/model", 2)
 	})
 }
 
 func TestCutOffSiteKeepsBuildingFromAHiddenLineageAfterALateEvent(t *testing.T) {
-	for cutAge, maxDelay := range map[time.Duration]time.Duration{0: 15 * time.Second, time.Minute: 4 * time.Second} {
+	for cutAge, maxDelay := range map[time.Duration]time.Duration{0: 35 * time.Second, time.Minute: 4 * time.Second} {
 		t.Run(cutAge.String(), func(t *testing.T) {
 			runWithHiddenLineage(t, func(t *testing.T, _, site *testRealm, setLinkState func(bool)) {
 				site.addRollupSources()
@@ -165,132 +165,14 @@ func TestCutOffSiteKeepsBuildingFromAHiddenLineageAfterALateEvent(t *testing.T) 
 				id := site.createWant("site/plan")
 				advanceTime(maxDelay)
 				require.Equal(t, api.WantSatisfied, site.getWant(id).State)
-				site.requireRunCount("site/rollup/1", 2)
-
-				// A client's taint also declares the replaced instance wrong.
-				call(t, site.CreateTaint, api.CreateTaintRequest{Partition: "site/rollup/1"})
-				id = site.createWant("site/plan")
-				advanceTime(time.Minute)
-				site.requireBlocked(id, "whose input site/rollup/1 is invalid")
-			})
-		})
-	}
-}
-
-func TestEachRealmLearnsOnlyItsOwnHiddenAncestorsOnce(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
-		const inputCount = 300
-		hq, other := startRealm(t, "hq"), startRealm(t, "other")
-		hq.settings.HidesLineage = func(_ []string, name string) (bool, error) { return name != "hq/private", nil }
-		hq.restartNode()
-		hq.applyJobs(newJob("part/{n}", "@{site,other}/rollup"), newJob("total", "part/1"), newJob("model/{n}", "total"),
-			newJob("sum", "@site/rollup"), newJob("private", "sum"), newJob("wide", fmt.Sprintf("part/{1..%d}", inputCount)))
-		for _, realm := range []*testRealm{site, other} {
-			linkRealms(hq, realm)
-			realm.applyJobs(newJob("rollup"))
-			realm.startWorker("w", 1)
-		}
-		hq.startWorker("w", 100)
-		refusalCount := 0
-		hq.store.Intercept(func(appends []api.StreamAppend, commit func() ([]api.AppendResult, error)) ([]api.AppendResult, error) {
-			if len(appends) == 3 && appends[1].Stream == model.KindOutbox.Stream("hq", "other") && refusalCount == 0 {
-				refusalCount++
-				return buildtest.RefuseAppends(appends, commit)
-			}
-			return commit()
-		})
-		for _, name := range []string{"hq/model/1", "hq/model/2", "hq/private", "hq/wide"} {
-			hq.build(name)
-		}
-		advanceTime(time.Second)
-		require.Equal(t, 1, refusalCount)
-		for _, realm := range []*testRealm{site, other} {
-			name := realm.store.Realm + "/rollup"
-			page := call(t, realm.store.ReadEvents, api.ReadEventsRequest{Realm: realm.store.Realm, Filter: api.Filter{StreamPrefix: model.NameAncestorStream(realm.store.Realm, "")}, Limit: 1000})
-			require.Len(t, page.Events, inputCount+1, "one for hq/total and for each part")
-			for _, event := range page.Events {
-				require.JSONEq(t, fmt.Sprintf(`{"instances":[{"partition":%q,"run_id":%q}]}`, name, realm.getPartition(name).RunID), string(event.Data))
-			}
-		}
-	})
-}
-
-func TestCutOffSiteIsBlockedOnlyByTheCascadeOfAClientsTaint(t *testing.T) {
-	for trigger, expected := range map[string]api.WantState{"late event": api.WantSatisfied, "taint": api.WantPending} {
-		t.Run(trigger, func(t *testing.T) {
-			runWithHiddenLineage(t, func(t *testing.T, hq, site *testRealm, setLinkState func(bool)) {
-				hq.applyJobs(newSourceJob("prices", api.JobSource{StreamPrefix: "price/"}))
-				hq.build("hq/prices")
-				site.applyJobs(newJob("rollup/{n}", "@hq/prices"))
-				call(t, site.CreateTaint, api.CreateTaintRequest{Partition: "site/rollup/1"})
+				require.True(t, site.getWant(id).Unconfirmed)
+				setLinkState(true)
 				site.requireIdle()
-				setLinkState(false)
-				if trigger == "taint" {
-					call(t, hq.CreateTaint, api.CreateTaintRequest{Partition: "hq/prices"})
-				} else {
-					hq.appendReading("price/late", "{}")
-				}
-				advanceTime(time.Minute)
-				// The invalidation reaches the site, but the site's own does not reach hq.
-				site.store.UpdateMirror(t, hq.store)
-				advanceTime(time.Minute)
-				site.requireRunCount("site/rollup/1", 3)
-				id := site.createWant("site/plan")
-				advanceTime(4 * time.Second)
-				require.Equal(t, expected, site.getWant(id).State)
+				site.requireRunCount("site/plan", 2)
+				require.False(t, site.build("site/plan").Unconfirmed)
 			})
 		})
 	}
-}
-
-func TestSharedHiddenAncestorsAreReadOncePerLineageCheck(t *testing.T) {
-	const ancestorCount, inputCount = 60, 40
-	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
-		store := &prefixCountingStore{Store: filteredStatusStore{site.store}, prefix: "site/build/partition/rollup/"}
-		for index := range inputCount {
-			hiding := &hidingStore{Store: store.Store, stream: fmt.Sprint("hq/build/partition/features/", index+1)}
-			hiding.isHidden.Store(true)
-			store.Store = hiding
-		}
-		site.settings.Store = store
-		site.restartNode()
-		hq := startRealm(t, "hq")
-		hq.settings.HidesLineage = func(_ []string, name string) (bool, error) { return strings.HasPrefix(name, "hq/score/"), nil }
-		hq.restartNode()
-		isLinkUp := linkRealmsWithoutContactInCuts(hq, site)
-		hq.applyJobs(newJob("total", fmt.Sprintf("@site/rollup/{1..%d}", ancestorCount)), newJob("features/{n}", "total"), newJob("score/{n}", "features/{n}"))
-		site.applyJobs(newJob("rollup/{n}"), newJob("plan/{n}", fmt.Sprintf("@hq/score/{1..%d}", inputCount)), newJob("unrelated"))
-		hq.startWorker("w", 1)
-		site.startWorker("w", ancestorCount)
-		site.build("site/plan/1")
-		site.build("site/unrelated")
-		isLinkUp.Store(false)
-		call(t, site.CreateTaint, api.CreateTaintRequest{Partition: "site/unrelated"})
-		site.requireIdle()
-		store.readCount.Store(0)
-		site.build("site/plan/2")
-		require.GreaterOrEqual(t, int(store.readCount.Load()), ancestorCount)
-		require.LessOrEqual(t, int(store.readCount.Load()), 4*ancestorCount)
-
-		call(t, site.CreateTaint, api.CreateTaintRequest{Partition: "site/rollup/7"})
-		id := site.createWant("site/plan/3")
-		advanceTime(time.Minute)
-		require.False(t, site.getWant(id).State.IsTerminal())
-	})
-}
-
-// prefixCountingStore counts the reads of the streams that have prefix.
-type prefixCountingStore struct {
-	api.Store
-	prefix    string
-	readCount atomic.Int64
-}
-
-func (s *prefixCountingStore) ReadStream(ctx context.Context, request api.ReadStreamRequest) (api.StreamPage, error) {
-	if strings.HasPrefix(request.Stream, s.prefix) {
-		s.readCount.Add(1)
-	}
-	return s.Store.ReadStream(ctx, request)
 }
 
 func TestReasonOfARebuildForALateEventNamesNoStreamOrPartition(t *testing.T) {
@@ -310,64 +192,5 @@ func TestReasonOfARebuildForALateEventNamesNoStreamOrPartition(t *testing.T) {
 				require.NotContains(t, string(stored.Data), "secret")
 			}
 		}
-	})
-}
-
-// requireBlockedDuringACut taints site/rollup/1 of runWithHiddenLineage during a cut, and checks that its hidden lineage blocks the partition name.
-func (r *testRealm) requireBlockedDuringACut(name string, setLinkState func(bool)) {
-	setLinkState(false)
-	advanceTime(time.Minute)
-	call(r.t, r.CreateTaint, api.CreateTaintRequest{Partition: "site/rollup/1"})
-	id := r.createWant(name)
-	advanceTime(time.Minute)
-	r.requireBlocked(id, "realm hq has tainted hq/total, whose input site/rollup/1 is invalid")
-}
-
-// firstFormatStore reports format version 1, at which a realm skips the reports of hidden ancestors.
-type firstFormatStore struct{ api.Store }
-
-func (s firstFormatStore) Status(ctx context.Context) (api.Status, error) {
-	status, err := s.Store.Status(ctx)
-	status.FormatVersion = int(format.V1)
-	return status, err
-}
-
-func TestSiteImportsTheReportsThatItSkippedBeforeItsUpgrade(t *testing.T) {
-	runWithHiddenLineage(t, func(t *testing.T, _, site *testRealm, setLinkState func(bool)) {
-		upgradedStore := site.settings.Store
-		// The second round starts from the cursor of the first.
-		for range 2 {
-			site.settings.Store = firstFormatStore{upgradedStore}
-			site.restartNode()
-			call(t, site.CreateTaint, api.CreateTaintRequest{Partition: "site/rollup/1"})
-			site.requireIdle()
-			site.settings.Store = upgradedStore
-			site.restartNode()
-			site.requireBlockedDuringACut("site/forecast", setLinkState)
-			setLinkState(true)
-			site.requireIdle()
-		}
-		reports := call(t, site.store.ListStreams, api.ListStreamsRequest{Prefix: model.NameAncestorStream("site", "hq.")}).Streams
-		require.Len(t, reports, 5, "one for each instance of hq/total")
-		for _, report := range reports {
-			require.Len(t, call(t, site.store.ReadStream, api.ReadStreamRequest{Stream: report.Stream}).Events, 1)
-		}
-	})
-}
-
-func TestAncestorsAreReportedOnceAJobExportsAnExistingInstance(t *testing.T) {
-	runWithHiddenLineage(t, func(t *testing.T, hq, site *testRealm, setLinkState func(bool)) {
-		var isExported atomic.Bool
-		hq.settings.HidesLineage = func(_ []string, name string) (bool, error) { return isExported.Load() && name == "hq/model", nil }
-		hq.restartNode()
-		call(t, site.CreateTaint, api.CreateTaintRequest{Partition: "site/rollup/1"})
-		site.requireIdle()
-		isExported.Store(true)
-		job := newJob("outlook", "@hq/model")
-		job.Realms = []string{"site"}
-		hq.applyJobs(job)
-		advanceTime(time.Second)
-		site.build("site/outlook")
-		site.requireBlockedDuringACut("site/outlook", setLinkState)
 	})
 }

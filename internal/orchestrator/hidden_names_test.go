@@ -1,6 +1,8 @@
 package orchestrator
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"regexp"
 	"strings"
 	"testing"
@@ -9,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/base/knownissue"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
 
@@ -119,12 +120,32 @@ func TestWantWithARedactedFailureIsRepeatedOnceItsInputIsBuilt(t *testing.T) {
 	})
 }
 
-func TestKnownIssueRecordOfAnExportedPartitionNamesNoHiddenInput(t *testing.T) {
+func TestSiteCannotConfirmAGuessOfAHiddenName(t *testing.T) {
 	runWithFilteredSites(t, func(t *testing.T, hq, site, _ *testRealm) {
-		hq.applyJobs(newJob("public/site", "secret"), newJob("secret"))
-		site.build("hq/public/site")
-		built := call(t, site.store.ReadStream, api.ReadStreamRequest{Stream: model.PartitionStream("hq/public/site"), Backward: true, Limit: 1}).Events[0]
-		require.Equal(t, model.TypePartitionBuilt, built.Type)
-		knownissue.ExpectFailure(t, !strings.Contains(string(built.Data), "hq/secret"), "every release must export the same bytes of a partition's record")
+		hq.applyJobs(newJob("secret", "@site/weather"))
+		site.applyJobs(newJob("weather"))
+		hq.build("hq/secret")
+		digest := sha256.Sum256([]byte("hq/secret"))
+		require.Contains(t, hq.readExportedRequests("site"), "hq/hidden-")
+		require.NotContains(t, hq.readExportedRequests("site"), fmt.Sprintf("%x", digest[:16]))
+	})
+}
+
+func TestCycleFailsIfEveryRealmHidesItsPartitions(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		realms := []*testRealm{site, startRealm(t, "hq"), startRealm(t, "other")}
+		for index, realm := range realms {
+			previous, next := realms[(index+2)%3].store.Realm, realms[(index+1)%3]
+			realm.settings.AreExported = func(recipient string, _ []string) (bool, error) {
+				if recipient != previous {
+					return false, api.Errorf(api.CodePermissionDenied, "not exported")
+				}
+				return true, nil
+			}
+			realm.restartNode()
+			linkRealms(realm, next)
+			realm.applyJobs(newJob("a", "@"+next.store.Realm+"/a"))
+		}
+		require.Contains(t, site.awaitWant(site.createWant("site/a"), api.WantFailed).Message, "dependency cycle")
 	})
 }

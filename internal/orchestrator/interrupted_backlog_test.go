@@ -105,66 +105,31 @@ func TestWantRunsOnceANewLeaderHasItsBacklog(t *testing.T) {
 	})
 }
 
-// interruptCatchUpAfterAStall ships a want of hq ahead of the report of its cancel, and then cuts the link for a minute.
-func (r *testRealm) interruptCatchUpAfterAStall() (hq *testRealm, isLinkUp *atomic.Bool) {
-	t, prefix := r.t, buildtest.NewStore(r.t, "hq", time.Now)
-	hq = startRealm(t, "hq")
-	isLinkUp = linkRealmsWithoutContactInCuts(hq, r)
-	r.applyJobs(newJob("a"))
-	r.startWorker("w", 1)
-	advanceTime(time.Second)
-	isLinkUp.Store(false)
-	id := hq.createWant("site/a")
-	prefix.Restore(t, hq.store.CreateBackup())
-	call(t, hq.CancelWant, api.CancelRequest{ID: id})
-	advanceTime(3 * time.Second)
-	r.store.UpdateMirror(t, prefix)
-	r.store.RecordContact(prefix)
-	advanceTime(1500 * time.Millisecond)
-	r.store.RecordContact(hq.store)
-	advanceTime(time.Minute)
-	return hq, isLinkUp
-}
+func TestCancelThatWasNotReportedAtTheImportOfItsWantTakesEffectAtItsOwnImport(t *testing.T) {
+	for jobDuration, expected := range map[time.Duration]api.WantState{time.Second: api.WantSatisfied, time.Hour: api.WantCanceled} {
+		t.Run(string(expected), func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+				hq, prefix := startRealm(t, "hq"), buildtest.NewStore(t, "hq", time.Now)
+				isLinkUp := linkRealmsWithoutContactInCuts(hq, site)
+				site.applyJobs(newJob("a"))
+				site.setJobDuration(jobDuration)
+				site.startWorker("w", 1)
+				advanceTime(time.Second)
+				isLinkUp.Store(false)
+				id := hq.createWant("site/a")
+				prefix.Restore(t, hq.store.CreateBackup())
+				call(t, hq.CancelWant, api.CancelRequest{ID: id})
+				site.store.UpdateMirror(t, prefix)
+				advanceTime(time.Minute)
+				require.Len(t, site.readRuns(), 1)
 
-func TestCanceledWantGetsNoRunIfACutFollowsAStall(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
-		hq, isLinkUp := site.interruptCatchUpAfterAStall()
-		require.Empty(t, site.readRuns())
-		isLinkUp.Store(true)
-		site.requireIdle()
-		hq.requireIdle()
-	})
-}
-
-func TestWantThatHadItsWholeBacklogAfterAShortCutRunsDuringTheNextOne(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
-		hq := startRealm(t, "hq")
-		isLinkUp := linkRealmsWithoutContactInCuts(hq, site)
-		var serial atomic.Uint64
-		site.settings.MapLinkSerials = func() map[string]uint64 { return map[string]uint64{"hq": serial.Load()} }
-		site.restartNode()
-		setLinkState := func(isUp bool, duration time.Duration) {
-			if isUp {
-				// The handshake reports the end of the log.
-				site.store.RecordContact(hq.store)
-				serial.Add(1)
-			}
-			isLinkUp.Store(isUp)
-			advanceTime(duration)
-		}
-		site.applyJobs(newJob("a"))
-		site.startWorker("w", 1)
-		setLinkState(true, time.Second)
-		setLinkState(false, 0)
-		id := hq.createWant("site/a")
-		advanceTime(4 * time.Second)
-		setLinkState(true, 2*time.Second)
-		setLinkState(false, 0)
-		hq.appendReading("reported but not shipped", "{}")
-		site.store.RecordContact(hq.store)
-		advanceTime(time.Minute)
-		require.Equal(t, api.WantSatisfied, site.getWant(model.ImportedID("hq", id)).State)
-	})
+				isLinkUp.Store(true)
+				hq.awaitWant(id, expected)
+				require.Equal(t, expected, site.getWant(model.ImportedID("hq", id)).State)
+				site.requireIdle()
+			})
+		})
+	}
 }
 
 func TestRecordedBacklogEndsWithARestoreOfItsOrigin(t *testing.T) {
@@ -205,11 +170,10 @@ func TestWantWhoseBacklogHasArrivedRunsWhileANewLeaderCannotReadItsMirror(t *tes
 		advanceTime(time.Second)
 		store := &stalledArchiveStore{Store: site.store}
 		store.isStalled.Store(true)
-		site.settings.Store = store
-		site.restartNode()
+		site.restartWithRemoteMirrors(store)
 		site.startWorker("w", 1)
 		advanceTime(5 * time.Second)
-		require.Empty(t, site.readRuns(), "a short failure of the import must not run a want that may be canceled")
+		require.Empty(t, site.readRuns(), "a slow import must not run a want that may be canceled")
 		advanceTime(time.Minute)
 		site.requireRunCount("site/a", 1)
 		store.isStalled.Store(false)

@@ -3,8 +3,8 @@ package orchestrator
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
+	"strings"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/format"
@@ -29,29 +29,52 @@ func assignCode(request api.ApplyJobsRequest) (jobs []api.Job, hash string, _ er
 	return jobs, hash, nil
 }
 
-// checkJobSupport refuses a job that a known realm could not run, or whose code is neither stored nor has the hash uploadedHash.
-// A site whose format version is unknown skips a model.TypeJobDefinedV2 event until it is upgraded.
-func (q *query) checkJobSupport(spec *jobspec.Spec, uploadedHash string) error {
-	if !spec.NeedsFormatV2() {
-		return nil
+func (q *query) readConfirmedStatus() (api.Status, error) {
+	if err := q.confirmRealm(q.config.Realm); err != nil {
+		return api.Status{}, err
 	}
-	versions, err := q.readFormatVersions()
-	if err != nil {
-		return err
+	return q.config.Store.Status(q.ctx)
+}
+
+// checkJobFormat refuses a job that the realm of status could not store, or that a connected realm would skip.
+func checkJobFormat(spec *jobspec.Spec, status api.Status) error {
+	refuse := func(realm string) error {
+		return api.Errorf(api.CodeFailedPrecondition, "job %q has time, secrets, another realm's sources or over 2,000 inputs, which "+
+			"need format version %d; upgrade every node of realm %q", spec.Name, format.V3, realm)
 	}
-	for _, realm := range slices.Sorted(maps.Keys(versions)) {
-		if versions[realm] == int(format.V1) && (realm == q.config.Realm || spec.AppliesTo(q.config.Realm, realm)) {
-			return api.Errorf(api.CodeFailedPrecondition, "job %q has code, a version, sources, or optional, relative or wildcard inputs, which need format version %d; upgrade every node of realm %q",
-				spec.Name, format.V2, realm)
+	if (spec.NeedsFormatV3() || len(spec.Secrets) > 0) && status.FormatVersion < int(format.V3) {
+		return refuse(status.Realm)
+	}
+	for _, link := range status.Links {
+		if link.FormatVersion == int(format.V2) && spec.NeedsFormatV3() && spec.AppliesTo(status.Realm, link.Realm) {
+			return refuse(link.Realm)
 		}
 	}
+	return nil
+}
+
+// checkSourceRealms refuses a source that a realm which runs the job is known not to track.
+func checkSourceRealms(spec *jobspec.Spec, status api.Status) error {
 	for _, source := range spec.Sources {
-		realm, _ := api.SplitStream(source.StreamPrefix)
-		if _, isKnown := versions[realm]; isKnown && spec.AppliesTo(q.config.Realm, realm) {
-			return api.Errorf(api.CodeInvalidArgument, "job %q: stream_prefix %q must not start with the realm", spec.Name, source.StreamPrefix)
+		prefix, hasRealm := strings.CutPrefix(source.LiteralPrefix(), "@")
+		realm, _ := api.SplitStream(prefix)
+		isKnown := realm == status.Realm ||
+			slices.ContainsFunc(status.Mirrors, func(mirror api.MirrorStatus) bool { return mirror.Realm == realm })
+		if !hasRealm && isKnown && spec.AppliesTo(status.Realm, realm) {
+			return api.Errorf(api.CodeInvalidArgument, "job %q: stream_prefix %q must not start with the realm that runs the job; "+
+				"omit that, or write @%[2]s", spec.Name, source.StreamPrefix)
+		}
+		if hasRealm && !isKnown && api.ValidateRealm(realm) == nil && spec.AppliesTo(status.Realm, status.Realm) {
+			return api.Errorf(api.CodeInvalidArgument, "job %q: realm %q does not mirror the realm of stream_prefix %q; "+
+				"only a pattern such as @site-*/ includes realms that appear later", spec.Name, status.Realm, source.StreamPrefix)
 		}
 	}
-	if spec.CodeHash == "" || spec.CodeHash == uploadedHash {
+	return nil
+}
+
+// checkCodeExists refuses a job whose code is neither stored nor has the hash uploadedHash.
+func (q *query) checkCodeExists(spec *jobspec.Spec, uploadedHash string) error {
+	if spec.CodeHash == "" || spec.CodeHash == api.NoCode || spec.CodeHash == uploadedHash {
 		return nil
 	}
 	isStored, err := q.reader.IsSealed(model.KindCode.Stream(q.config.Realm, spec.CodeHash))
@@ -84,11 +107,17 @@ func (o *Orchestrator) RebuildJob(ctx context.Context, request api.JobRequest) (
 			return api.Errorf(api.CodeNotFound, "realm %q has not published a job %.200q; rebuild a job in the realm where it was applied", edit.realm, request.Name)
 		}
 		if job.Info.CodeVersion == "" {
-			return api.Errorf(api.CodeFailedPrecondition, "job %q has no code version; apply its directory, or give it the key version", name)
+			return api.Errorf(api.CodeFailedPrecondition,
+				"job %q has not changed since an earlier release applied it, so it has no version; give it the key version", name)
 		}
-		defined := model.JobDefined{Job: job.Info.Job, RebuildRequested: true}
-		defined.Version = api.JobVersion(job.Info.CodeVersion)
-		return edit.defineJob(q.reader, defined)
+		defined, canary := restoreDefinition(job.Info), edit.canaries[name]
+		defined.RebuildRequested = true
+		if err := edit.defineJob(q.reader, defined); err != nil || canary == nil {
+			return err
+		}
+		defined = restoreDefinition(canary.Info)
+		defined.RebuildRequested = true
+		return edit.defineCanary(q.reader, defined)
 	}); err != nil {
 		return api.JobInfo{}, err
 	}

@@ -27,7 +27,7 @@ func TestRebuildOfAJobReachesASiteThatWasCutOff(t *testing.T) {
 
 		job.Version = "2"
 		hq.applyJobs(job)
-		hq.build("hq/report/1")
+		require.True(t, hq.build("hq/report/1").Stale)
 		require.Contains(t, hq.getPartition("hq/report/1").Message, `site/rollup/0 has "1", and site/rollup/new has "2"`)
 		require.Equal(t, api.PartitionStale, site.getPartition("site/rollup/0").State)
 		require.Equal(t, "2", hq.getPartition("site/rollup/new").CodeVersion)
@@ -75,8 +75,6 @@ func TestSecondRebuildOfAVersionReplacesWhatAnOverrideHasBuilt(t *testing.T) {
 func TestInvalidCodeIsRefused(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
 		job := newJob("rollup/{hour}")
-		site.applyJobs(job)
-		requireRefusal(t, site.RebuildJob, api.JobRequest{Name: "rollup"}, api.CodeFailedPrecondition, "no code version")
 		requireRefusal(t, site.ApplyJobs, api.ApplyJobsRequest{Jobs: []api.Job{job}, Code: []byte("text")}, api.CodeInvalidArgument, "not a valid zip")
 		job.CodeHash = strings.Repeat("a", 64)
 		requireRefusal(t, site.ApplyJobs, api.ApplyJobsRequest{Jobs: []api.Job{job}}, api.CodeInvalidArgument, "has no code")

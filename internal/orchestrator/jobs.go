@@ -1,7 +1,7 @@
 package orchestrator
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"iter"
 	"maps"
@@ -17,8 +17,11 @@ import (
 type catalogEdit struct {
 	realm string
 	// jobs has the published and the imported jobs, by the NAME of their streams.
-	jobs  map[string]*model.Job
-	batch *model.Batch
+	jobs     map[string]*model.Job
+	canaries map[string]*model.Job
+	// versions has the last version of each job stream that batch extends.
+	versions map[string]api.Version
+	batch    *model.Batch
 }
 
 // editCatalog repeats change until it commits.
@@ -26,9 +29,12 @@ func (q *query) editCatalog(isDryRun bool, change func(*catalogEdit) error) erro
 	for {
 		// The version is read first, so the jobs are never older than it.
 		catalog, _, err := q.reader.ReadEvent(model.CatalogStream(q.config.Realm), api.StreamEnd)
-		edit := catalogEdit{realm: q.config.Realm, batch: model.NewBatch(q.config.Realm, model.GenerateNonce())}
+		edit := catalogEdit{realm: q.config.Realm, canaries: map[string]*model.Job{}, versions: map[string]api.Version{}, batch: model.NewBatch(q.config.Realm, model.GenerateNonce())}
 		if err == nil {
-			err = q.withState(edit.realm, func(state *model.State) { edit.jobs = maps.Clone(state.Jobs) })
+			err = q.withState(edit.realm, func(state *model.State) {
+				edit.jobs = maps.Clone(state.Jobs)
+				maps.Copy(edit.canaries, state.Canaries)
+			})
 		}
 		if err == nil {
 			err = change(&edit)
@@ -48,7 +54,10 @@ func (q *query) editCatalog(isDryRun bool, change func(*catalogEdit) error) erro
 }
 
 func (e *catalogEdit) addCatalog(expected api.Version) error {
-	catalog := model.CatalogPublished{Jobs: make(map[string]api.Version)}
+	catalog := model.CatalogPublished{Jobs: make(map[string]api.Version), Canaries: make(map[string]api.Version)}
+	for name, canary := range e.canaries {
+		catalog.Canaries[name] = canary.Info.Version
+	}
 	for _, job := range e.jobs {
 		if job.Info.Realm == e.realm {
 			catalog.Jobs[job.Info.Name] = job.Info.Version
@@ -61,35 +70,85 @@ func (e *catalogEdit) addCatalog(expected api.Version) error {
 	return nil
 }
 
-// defineJob keeps a request for a rebuild while the code version stays, because a site may not have imported it yet.
-// A new request is always a new definition, because each realm scans its instances once per definition.
-func (e *catalogEdit) defineJob(reader model.Reader, defined model.JobDefined) error {
-	spec, err := jobspec.Compile(defined.Job)
-	if err != nil {
-		return err
+// applyJob defines job with its default version, as a canary unless canaryRealms is empty.
+// It refuses to remove code unless job says so.
+func (e *catalogEdit) applyJob(reader model.Reader, job api.Job, canaryRealms []string) (err error) {
+	var previous api.JobInfo
+	if current := e.jobs[job.Name]; current == nil {
+		// The partitions of a deleted job keep their versions.
+		if previous, err = reader.ReadLastDefinition(e.realm, job.Name); model.IgnoreDeleted(err) != nil {
+			return err
+		}
+	} else if previous = current.Info; previous.CodeHash != "" && job.CodeHash == "" {
+		return api.Errorf(api.CodeFailedPrecondition, "job %q has code, which this definition lacks; apply the job's "+
+			"directory, or add `code_hash: %s` to keep the code, or `code_hash: %s` to remove it",
+			job.Name, previous.CodeHash, api.NoCode)
 	}
-	if current := e.jobs[spec.Name]; current != nil && !defined.RebuildRequested {
+	if job.CodeHash == api.NoCode {
+		job.CodeHash = ""
+	}
+	if job.Version == "" {
+		job.Version = model.SelectDefaultVersion(job, previous)
+	}
+	if len(canaryRealms) > 0 {
+		return e.defineCanary(reader, model.JobDefined{Job: job, CanaryRealms: canaryRealms})
+	}
+	return e.defineJob(reader, model.JobDefined{Job: job})
+}
+
+// defineJob sets the main definition, which ends a canary. It keeps a request for a rebuild while the code version stays, because
+// a site may not have imported it yet. A new request is always a new definition, because each realm scans its instances once per definition.
+func (e *catalogEdit) defineJob(reader model.Reader, defined model.JobDefined) error {
+	if current := e.jobs[defined.Name]; current != nil && !defined.RebuildRequested {
 		info := model.NewJobInfo(defined, e.realm, current.Info.Version)
-		defined.RebuildRequested = current.Info.RebuildRequested && current.Info.CodeVersion == info.CodeVersion
-		info.UpdatedAt, info.RebuildRequested = current.Info.UpdatedAt, defined.RebuildRequested
-		if bytes.Equal(model.Encode(current.Info), model.Encode(info)) {
+		if haveSameDefinition(current.Info, info) && e.canaries[defined.Name] == nil {
 			return nil
 		}
+		defined.RebuildRequested = current.Info.RebuildRequested && current.Info.CodeVersion == info.CodeVersion
 	}
-	stream, eventType := model.KindJob.Stream(e.realm, spec.Name), model.TypeJobDefined
-	if spec.NeedsFormatV2() {
-		eventType = model.TypeJobDefinedV2
+	job, err := e.addDefinition(reader, defined)
+	if err == nil {
+		e.jobs[defined.Name] = job
+		delete(e.canaries, defined.Name)
 	}
-	last, _, err := reader.ReadEvent(stream, api.StreamEnd)
-	e.jobs[spec.Name] = &model.Job{Spec: spec, Info: model.NewJobInfo(defined, e.realm, last.Version+1)}
-	e.batch.Add(stream, last.Version, eventType, defined)
 	return err
+}
+
+// addDefinition adds the event of a main definition or a canary to the batch.
+func (e *catalogEdit) addDefinition(reader model.Reader, defined model.JobDefined) (*model.Job, error) {
+	stream := model.KindJob.Stream(e.realm, defined.Name)
+	lastVersion, isExtended := e.versions[stream]
+	if !isExtended {
+		last, _, err := reader.ReadEvent(stream, api.StreamEnd)
+		if err != nil {
+			return nil, err
+		}
+		lastVersion = last.Version
+	}
+	job := &model.Job{Key: defined.Name, Info: model.NewJobInfo(defined, e.realm, lastVersion+1)}
+	if err := job.Compile(); err != nil {
+		return nil, err
+	}
+	eventType := model.TypeJobDefinedV2
+	if len(defined.CanaryRealms) > 0 {
+		eventType = model.TypeCanaryDefined
+	} else if job.Spec.NeedsFormatV3() {
+		eventType = model.TypeJobDefinedV3
+	}
+	e.batch.Add(stream, lastVersion, eventType, defined)
+	e.versions[stream] = job.Info.Version
+	return job, nil
 }
 
 // checkOverlaps allows a job to replace an imported one of the same name.
 func (e *catalogEdit) checkOverlaps(spec *jobspec.Spec) error {
-	for _, key := range slices.Sorted(maps.Keys(e.jobs)) {
-		other := e.jobs[key]
+	var others []*model.Job
+	for _, jobs := range []map[string]*model.Job{e.jobs, e.canaries} {
+		for _, key := range slices.Sorted(maps.Keys(jobs)) {
+			others = append(others, jobs[key])
+		}
+	}
+	for _, other := range others {
 		if other.Info.Name == spec.Name || other.Info.Realm != e.realm && !spec.AppliesTo(e.realm, e.realm) {
 			continue
 		}
@@ -110,23 +169,26 @@ func (o *Orchestrator) ApplyJobs(ctx context.Context, request api.ApplyJobsReque
 	if err != nil {
 		return api.JobList{}, err
 	}
-	q, stored := o.newQuery(ctx), make([]api.JobInfo, len(specs))
-	if slices.ContainsFunc(specs, (*jobspec.Spec).HasZonedRange) {
-		if _, err := q.checkZoneSupport(o.config.Realm); err != nil {
-			return api.JobList{}, err
-		}
+	q := o.newQuery(ctx)
+	status, err := q.readConfirmedStatus()
+	if err == nil && len(request.CanaryRealms) > 0 {
+		specs, err = selectCanaryJobs(specs, request.CanaryRealms, status)
+	}
+	if err != nil {
+		return api.JobList{}, err
 	}
 	for _, spec := range specs {
-		if err := q.checkJobSupport(spec, codeHash); err != nil {
+		if err := cmp.Or(checkJobFormat(spec, status), checkSourceRealms(spec, status), q.checkCodeExists(spec, codeHash)); err != nil {
 			return api.JobList{}, err
 		}
 	}
+	stored := make([]api.JobInfo, len(specs))
 	err = q.editCatalog(request.DryRun, func(edit *catalogEdit) error {
 		for index, spec := range specs {
-			if err := edit.defineJob(q.reader, model.JobDefined{Job: spec.Job}); err != nil {
+			if err := edit.applyJob(q.reader, spec.Job, request.CanaryRealms); err != nil {
 				return err
 			}
-			stored[index] = edit.jobs[spec.Name].Info
+			stored[index] = cmp.Or(edit.canaries[spec.Name], edit.jobs[spec.Name]).Info
 		}
 		for _, spec := range specs {
 			if err := edit.checkOverlaps(spec); err != nil {
@@ -177,6 +239,7 @@ func (o *Orchestrator) DeleteJob(ctx context.Context, request api.JobRequest) (d
 		if job := edit.jobs[name]; job != nil {
 			deleted = job.Info
 			delete(edit.jobs, name)
+			delete(edit.canaries, name)
 			edit.batch.Add(stream, api.StreamExists, model.TypeJobDeleted, model.Empty{})
 		}
 		return nil
@@ -187,8 +250,12 @@ func (o *Orchestrator) DeleteJob(ctx context.Context, request api.JobRequest) (d
 // describeJob finds a job by the NAME of its stream, or an active job by its name.
 func describeJob(q *query, realm, name string) (api.JobInfo, string, error) {
 	var job *model.Job
+	var canary *api.JobCanary
 	err := q.withState(realm, func(state *model.State) {
 		job = state.Jobs[name]
+		if defined := state.Canaries[name]; defined != nil {
+			canary = &api.JobCanary{Realms: defined.Info.CanaryRealms, CodeVersion: defined.Info.CodeVersion, UpdatedAt: defined.Info.UpdatedAt}
+		}
 		if index := slices.IndexFunc(state.ActiveJobs(), func(active *model.Job) bool { return active.Info.Name == name }); job == nil && index >= 0 {
 			job = state.ActiveJobs()[index]
 		}
@@ -199,7 +266,18 @@ func describeJob(q *query, realm, name string) (api.JobInfo, string, error) {
 	if err != nil {
 		return api.JobInfo{}, "", err
 	}
-	return job.Info, "", nil
+	if !slices.ContainsFunc(job.Info.Sources, func(source api.JobSource) bool { return source.TimeField != "" }) {
+		info := job.Info
+		info.Canary = canary
+		return info, "", nil
+	}
+	scanned, _, err := model.ReadLatest[model.SourcesScanned](q.reader, model.ScanStream(realm), model.TypeSourcesScanned)
+	if model.IsNotExported(err) || model.IsUnreadable(err) {
+		err = nil
+	}
+	info := scanned.Findings.DescribeJob(job)
+	info.Canary = canary
+	return info, "", err
 }
 
 // GetJob implements api.Builds.

@@ -1,11 +1,10 @@
 package orchestrator
 
 import (
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/knownissue"
@@ -21,22 +20,6 @@ func TestKnownIssueTaintIsAppliedAfterASealOfTheInvalidationsThatThePreviousRele
 		site.appendJSON("taint/t", model.TypeTaintCreated, `{"partition":"site/a"}`)
 		advanceTime(time.Minute)
 		knownissue.ExpectFailure(t, site.getPartition("site/a").RunID != built.RunID, "other realms would not learn of the taint")
-	})
-}
-
-func TestKnownIssueCutOffSiteUsesNothingThatItsTaintReachesThroughAnUnreportedAncestor(t *testing.T) {
-	runWithHiddenLineage(t, func(t *testing.T, hq, site *testRealm, setLinkState func(bool)) {
-		// Like an earlier release, hq reports no ancestors.
-		hq.settings.HidesLineage = nil
-		hq.restartNode()
-		call(t, site.CreateTaint, api.CreateTaintRequest{Partition: "site/rollup/1"})
-		site.requireIdle()
-		setLinkState(false)
-		advanceTime(time.Minute)
-		call(t, site.CreateTaint, api.CreateTaintRequest{Partition: "site/rollup/1"})
-		id := site.createWant("site/forecast")
-		advanceTime(time.Minute)
-		knownissue.ExpectFailure(t, site.getWant(id).State != api.WantSatisfied, "the site cannot tell which instances of headquarters its taint will reach")
 	})
 }
 
@@ -59,24 +42,12 @@ func TestKnownIssueLargeOutputThatAnotherRealmMissesIsRebuilt(t *testing.T) {
 	})
 }
 
-func TestKnownIssueFirstEventOfARealmKeepsItsTTLAfterACutAtAnOwnerWhoseClockIsAhead(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
-		hq, isLinkUp := linkOwnerWhoseClockIsAhead(site)
-		isLinkUp.Store(false)
-		advanceTime(2 * time.Minute)
-		id := call(t, hq.CreateWant, api.CreateWantRequest{Partition: "site/a", TTL: api.Duration(time.Minute)}).ID
-		isLinkUp.Store(true)
-		want := call(t, hq.GetWant, api.GetRequest{ID: id, Wait: true})
-		knownissue.ExpectFailure(t, want.State == api.WantSatisfied, "the owner's leader has seen no event that relates the two clocks")
-	})
-}
-
-func TestKnownIssueCanceledWantGetsNoRunAfterAStallACutAndAChangeOfLeader(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
-		site.interruptCatchUpAfterAStall()
-		require.Empty(t, site.readRuns())
-		site.restartNode()
-		advanceTime(time.Minute)
-		knownissue.ExpectFailure(t, len(site.readRuns()) == 0, "the log has only the end that was known at the import")
+func TestKnownIssueConsumerFinishesUnderContinuousLateEventsOfARealmAtFormatVersion2(t *testing.T) {
+	runWithLongRemoteConsumer(t, "@site/rollup/1", func(t *testing.T, hq, site *testRealm, wantID string, _ *atomic.Bool) {
+		for minute := range 30 {
+			advanceTime(time.Minute)
+			site.appendTaint(fmt.Sprint("@stale:", minute), "site/rollup/1")
+		}
+		knownissue.ExpectFailure(t, hq.getWant(wantID).State == api.WantSatisfied, "that realm announces each late event as a taint, which cancels the run of the consumer")
 	})
 }

@@ -57,7 +57,7 @@ func TestLateEventRebuildsItsPartitionAndConsumersWhileCutOff(t *testing.T) {
 
 		site.appendReading("sensor/1/b", "{}")
 		site.appendReading("sensor/22/a", "{}")
-		hq.requireStale("site/rollup/1")
+		hq.requireStale("hq/report/1", "site/forecast/1", "site/rollup/1")
 		require.Contains(t, hq.getPartition("site/rollup/1").Message, "site/sensor/1/b")
 		require.Equal(t, api.PartitionStale, call(t, site.GetOutput, api.PartitionRequest{Partition: "site/rollup/1"}).Outdated)
 		isUp.Store(false)

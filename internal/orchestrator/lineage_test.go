@@ -2,6 +2,7 @@ package orchestrator
 
 import (
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -16,14 +17,14 @@ func (r *testRealm) requireBlocked(wantID, expectedText string) {
 	r.t.Helper()
 	explanation := call(r.t, r.ExplainWant, api.GetRequest{ID: wantID})
 	require.False(r.t, explanation.Want.State.IsTerminal(), "the want for %s is %s", explanation.Want.Partition, explanation.Want.State)
-	require.Contains(r.t, explanation.Blockers[0].Message, expectedText)
+	require.Contains(r.t, string(model.Encode(explanation.Blockers)), strings.ReplaceAll(expectedText, `"`, `\"`))
 }
 
 func TestRealmDoesNotUseWhatItHasTaintedInACutOffRealm(t *testing.T) {
 	for tainted, expectedText := range map[string]string{
-		"site/forecast/1":    `realm site has applied taint "t"`,
-		"site/rollup/{0..1}": `realm site has applied taint "t"`,
-		"hq/model/1":         "realm site has tainted site/forecast/1",
+		"site/forecast/1":    `realm site has yet to apply taint "t"`,
+		"site/rollup/{0..1}": `realm site has yet to apply taint "t"`,
+		"hq/model/1":         "realm site has yet to taint site/forecast/1",
 	} {
 		t.Run(tainted, func(t *testing.T) {
 			runWithHeadquarters(t, func(t *testing.T, hq, site *testRealm, isLinkUp *atomic.Bool) {
@@ -77,7 +78,7 @@ func TestRealmThatHasMirroredATaintDoesNotUseTheConsumerInACutOffThirdRealm(t *t
 		blocked := []string{hq.createWant("hq/report/built"), hq.createWant("hq/report/new")}
 		advanceTime(time.Minute)
 		for _, id := range blocked {
-			hq.requireBlocked(id, "realm third has tainted third/forecast")
+			hq.requireBlocked(id, "realm third has yet to taint third/forecast")
 		}
 		isLinkUp.Store(true)
 		for _, id := range blocked {
@@ -138,7 +139,7 @@ func TestTaintRebuildsWhatHasFailedOrWasLeftTainted(t *testing.T) {
 	})
 }
 
-func TestLineageThatExceedsARoundIsCheckedOncePerTaint(t *testing.T) {
+func TestLineageThatExceedsARoundIsReadOnce(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
 		const length = 1500
 		site.applyJobs(newJob("total/{n}"), newJob("other/{name}"))
@@ -148,8 +149,9 @@ func TestLineageThatExceedsARoundIsCheckedOncePerTaint(t *testing.T) {
 		site.build(fmt.Sprint("site/total/", length))
 		site.refuseTaintSteps(api.CodeInternal)
 		site.appendTaint("unrelated", "site/other/1")
-		site.build(fmt.Sprint("site/total/", length+1))
 		readCount := site.countReads()
+		site.build(fmt.Sprint("site/total/", length+1))
+		readCount.Store(0)
 		site.build(fmt.Sprint("site/total/", length+2))
 		require.Less(t, int(readCount.Load()), length/10)
 

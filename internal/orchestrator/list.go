@@ -14,6 +14,9 @@ import (
 // maxPageCost bounds query.cost for one page when the filter rejects most entries.
 const maxPageCost = 8_000
 
+// maxPageRealms bounds the realms that one page scans, also if they have no entry.
+const maxPageRealms = 500
+
 // listEntry is a candidate for a list. Its token resumes the scan after it.
 type listEntry struct {
 	name, token string
@@ -102,7 +105,10 @@ func (l listing[T]) readPage(q *query, request api.BuildListRequest) (items []T,
 	firstRealm, firstToken, _ := strings.Cut(request.After, ":")
 	tokens := map[string]string{firstRealm: firstToken}
 	items, pageBytes := []T{}, 0
-	for _, realm := range slices.DeleteFunc(realms, func(realm string) bool { return realm < firstRealm }) {
+	for index, realm := range slices.DeleteFunc(realms, func(realm string) bool { return realm < firstRealm }) {
+		if index == maxPageRealms {
+			return items, realm + ":", nil
+		}
 		for entry, err := range l.scan(realm, tokens[realm]) {
 			if err != nil {
 				return nil, "", err

@@ -14,7 +14,7 @@ import (
 // scanStreams yields the NAME of each stream of a kind that starts with namePrefix, in byte order.
 func (q *query) scanStreams(kind model.Kind, realm, namePrefix, after string) entryScan {
 	return func(yield func(listEntry, error) bool) {
-		request := api.ListStreamsRequest{Prefix: kind.Stream(realm, namePrefix), After: kind.Stream(realm, after), Stale: true}
+		request := api.ListStreamsRequest{Prefix: kind.Stream(realm, namePrefix), After: kind.Stream(realm, after), Stale: true, ReadsEarlyResults: q.readsEarlyResults}
 		for {
 			page, err := q.config.Store.ListStreams(q.ctx, request)
 			if err != nil {

@@ -54,8 +54,7 @@ func TestBuildsContinueAfterTheLostPrefixOfAMirror(t *testing.T) {
 		hq.build("hq/report/old/a")
 		call(t, site.CreateTaint, api.CreateTaintRequest{Partition: "site/weather/old"})
 		hq.requireIdle()
-		hq.settings.Store = lostPrefixStore{hq.store, call(t, site.store.ReadEvents, api.ReadEventsRequest{Realm: "site", Backward: true, Limit: 1}).Events[0].Position, ""}
-		hq.restartNode()
+		hq.restartWithRemoteMirrors(lostPrefixStore{hq.store, call(t, site.store.ReadEvents, api.ReadEventsRequest{Realm: "site", Backward: true, Limit: 1}).Events[0].Position, ""})
 		requireOutcome := func(requester *testRealm, name string, expected api.WantState) api.Want {
 			id := requester.createWant(name)
 			advanceTime(time.Minute)
@@ -158,7 +157,7 @@ func TestInstanceThatOmittedALostInputDuringACutIsNotUsedAfterIt(t *testing.T) {
 		hq.build(name)
 		isLinkUp.Store(true)
 		hq.requireIdle()
-		require.Equal(t, api.PartitionTainted, hq.getPartition(name).State)
+		require.Equal(t, api.PartitionStale, hq.getPartition(name).State)
 		hq.restartNode()
 		require.Contains(t, hq.awaitWant(hq.createWant(name), api.WantFailed).Message, "taint it to build it again")
 

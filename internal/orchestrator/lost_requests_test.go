@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/base/knownissue"
 	"github.com/kolvana/realmlog/internal/event"
 )
 
@@ -34,14 +33,14 @@ func runWithLostRequests(t *testing.T, test func(t *testing.T, hq *testRealm, is
 func TestBackfillWhoseEventsAreLostIsNotShownAsUndelivered(t *testing.T) {
 	runWithLostRequests(t, func(t *testing.T, hq *testRealm, isLinkUp *atomic.Bool) {
 		hq.build("site/weather/4")
-		requireRefusal(t, hq.GetBackfill, api.GetRequest{ID: "ended"}, api.CodeUnavailable, event.LostMessage)
+		require.Equal(t, api.BackfillUnknown, call(t, hq.GetBackfill, api.GetRequest{ID: "ended"}).State)
 
 		isLinkUp.Store(false)
 		require.True(t, call(t, hq.CreateBackfill, api.CreateBackfillRequest{ID: "new", Partition: "site/weather/5"}).PendingDelivery)
 		require.Len(t, call(t, hq.ListBackfills, api.BuildListRequest{State: string(api.BackfillPending)}).Backfills, 1)
 		backfills := call(t, hq.ListBackfills, api.BuildListRequest{}).Backfills
 		require.Len(t, backfills, 3)
-		require.Empty(t, backfills[2].State)
+		require.Equal(t, api.BackfillUnknown, backfills[2].State)
 		require.Contains(t, backfills[2].Message, event.LostMessage)
 		isLinkUp.Store(true)
 		require.Equal(t, api.BackfillSucceeded, call(t, hq.GetBackfill, api.GetRequest{ID: "new", Wait: true}).State)
@@ -60,10 +59,15 @@ func TestListHasATaintWhoseOutcomeIsLost(t *testing.T) {
 	})
 }
 
-func TestKnownIssueBackfillWhoseEventsAreLostIsNotPendingBeforeTheNextRequest(t *testing.T) {
+func TestBackfillWhoseEventsAreLostIsUnknownBeforeTheNextRequest(t *testing.T) {
 	runWithLostRequests(t, func(t *testing.T, hq *testRealm, _ *atomic.Bool) {
 		advanceTime(time.Minute)
-		backfill, _ := hq.GetBackfill(t.Context(), api.GetRequest{ID: "ended"})
-		knownissue.ExpectFailure(t, backfill.State != api.BackfillPending, "no readable event shows that the owner has imported it")
+		backfill := call(t, hq.GetBackfill, api.GetRequest{ID: "ended"})
+		require.Equal(t, api.BackfillUnknown, backfill.State)
+		require.False(t, backfill.PendingDelivery)
+		require.Contains(t, backfill.Message, event.LostMessage)
+
+		call(t, hq.CreateBackfill, api.CreateBackfillRequest{ID: "new", Partition: "site/weather/5"})
+		require.Equal(t, api.BackfillSucceeded, call(t, hq.GetBackfill, api.GetRequest{ID: "new", Wait: true}).State)
 	})
 }

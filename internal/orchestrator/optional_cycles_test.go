@@ -40,7 +40,7 @@ func TestCycleAcrossRealmsThroughAnOptionalInputEnds(t *testing.T) {
 		requireNoFurtherRuns(t, hq, site)
 		hq.restartNode()
 		hq.requireIdle()
-		hq.requireRunCount("hq/forecast", 2)
+		hq.requireRunCount("hq/forecast", 1)
 		require.Equal(t, []string{"site/plan"}, hq.getPartition("hq/forecast").OmittedInputs)
 
 		site.applyJobs(newJob("plan"))
@@ -97,6 +97,18 @@ func TestArrivalOfRebuiltOptionalInputsWithManyAncestorsRebuildsAllReports(t *te
 		advanceTime(5 * time.Second)
 		for index := 1; index <= reportCount; index++ {
 			require.Len(t, hq.getPartition(fmt.Sprint("hq/report/", index)).Inputs, 1, index)
+		}
+	})
+}
+
+func TestCycleThroughAnOptionalInputAndAHiddenPartitionEnds(t *testing.T) {
+	runWithHiddenLineage(t, func(t *testing.T, hq, site *testRealm, _ func(bool)) {
+		site.applyJobs(newJobWithOptionalInput("rollup/{n}", "@hq/model"))
+		for range 2 {
+			call(t, site.CreateTaint, api.CreateTaintRequest{Partition: "site/rollup/1"})
+			requireNoFurtherRuns(t, hq, site)
+			require.True(t, hq.build("hq/model").Stale)
+			site.build("site/plan")
 		}
 	})
 }

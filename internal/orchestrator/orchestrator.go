@@ -3,7 +3,6 @@
 package orchestrator
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,18 +15,16 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/base/vfs"
+	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
-	"github.com/kolvana/realmlog/internal/orchestrator/partition"
 	"github.com/kolvana/realmlog/internal/orchestrator/scheduler"
 )
 
 const (
 	// followerFoldDelay batches the fold on a node that does not schedule.
-	followerFoldDelay   = 250 * time.Millisecond
-	transientErrorDelay = 100 * time.Millisecond
-	permanentErrorDelay = 10 * time.Second
-	// schedulerReadTimeout keeps a mirror that is being filled in from stalling a round.
-	schedulerReadTimeout  = 250 * time.Millisecond
+	followerFoldDelay     = 250 * time.Millisecond
+	transientErrorDelay   = 100 * time.Millisecond
+	permanentErrorDelay   = 10 * time.Second
 	minLeaseTimeout       = 100 * time.Millisecond
 	minHeartbeatsPerLease = 2
 )
@@ -41,14 +38,20 @@ type Config struct {
 	Leadership func() (isLeader bool, changed <-chan struct{})
 	// Now returns the median of the nodes' clocks.
 	Now func() time.Time
+	// GenerateNonce returns the unique part of the IDs of a new scheduler. The default is model.GenerateNonce.
+	GenerateNonce func() string
 	// HeartbeatInterval, LeaseTimeout and TrustedRealms are as in scheduler.Config.
 	HeartbeatInterval, LeaseTimeout time.Duration
 	TrustedRealms                   []string
 	// AreExported and HidesLineage are as in scheduler.Environment.
 	AreExported  func(realm string, partitions []string) (bool, error)
 	HidesLineage func(realms []string, partition string) (bool, error)
-	// MapLinkSerials returns model.Topology.LinkSerials. It may be nil.
-	MapLinkSerials func() map[string]uint64
+	// AwaitsOutput and LacksOutput are as in scheduler.Environment.
+	AwaitsOutput, LacksOutput func(input model.Input) bool
+	// ListAbandonedRanges is as in scheduler.Environment.
+	ListAbandonedRanges func() []api.LostRange
+	// ReadView returns the current view of Store. If it is nil, every read counts as local, and every mirror that has grown as changed.
+	ReadView func() StoreView
 	// DeclareOrigin makes the node list origin among its mirrors before that has connected. It may be nil.
 	DeclareOrigin func(origin string)
 	// ReadBuildState returns the last position that retention has deleted, and the encoded model.Checkpoint of that prefix. It may be nil.
@@ -66,15 +69,21 @@ type Orchestrator struct {
 	fold   *fold
 	// sourceChecker is guarded by the lock of fold.
 	sourceChecker sourceChecker
-	readGuard     readGuard
+	// fetches has the background reads of every scheduler.
+	fetches sync.WaitGroup
 	// createdAt is the origin of the scheduler's monotonic time.
 	createdAt time.Time
+	awaited   awaitedRealms
+	progress  progressCache
 }
 
 var _ api.Builds = (*Orchestrator)(nil)
 
 // New returns an Orchestrator. It does no I/O.
 func New(config Config) *Orchestrator {
+	if config.GenerateNonce == nil {
+		config.GenerateNonce = model.GenerateNonce
+	}
 	return &Orchestrator{
 		config: config, fold: &fold{config: config, lock: semaphore.NewWeighted(1)}, createdAt: time.Now(),
 		sourceChecker: sourceChecker{store: config.Store, checks: make(map[string]sourceCheck)},
@@ -83,7 +92,8 @@ func New(config Config) *Orchestrator {
 
 func (o *Orchestrator) newSchedulerConfig() scheduler.Config {
 	return scheduler.Config{
-		Node: o.config.Node, Nonce: model.GenerateNonce(), TrustedRealms: o.config.TrustedRealms,
+		Node: o.config.Node, Nonce: o.config.GenerateNonce(), TrustedRealms: o.config.TrustedRealms,
+		RedactionKey:      o.config.GenerateNonce() + o.config.GenerateNonce(),
 		HeartbeatInterval: o.config.HeartbeatInterval, LeaseTimeout: o.config.LeaseTimeout,
 	}.WithDefaults()
 }
@@ -99,7 +109,7 @@ func (o *Orchestrator) Run(ctx context.Context) error {
 	group.Go(func() { repeatStep(ctx, o.followLog) })
 	repeatStep(ctx, o.scheduleWhileLeader)
 	o.sourceChecker.group.Wait()
-	o.readGuard.group.Wait()
+	o.fetches.Wait()
 	group.Wait()
 	return nil
 }
@@ -145,14 +155,16 @@ func (o *Orchestrator) scheduleWhileLeader(ctx context.Context) (err error) {
 	var planner *scheduler.Scheduler
 	if err := o.fold.withState(ctx, func(state *model.State) {
 		planner = scheduler.New(o.newSchedulerConfig(), state)
-		o.readGuard.activate()
 	}); err != nil {
 		return err
 	}
 	defer o.fold.withLock(planner.Close)
+	fetchContext, cancelFetches := context.WithCancel(ctx)
+	defer cancelFetches()
+	prefetcher := newPrefetcher(fetchContext, &o.fetches)
 	var pollTimer <-chan time.Time
 	for ; isLeader; isLeader, leadershipChanged = o.config.Leadership() {
-		stateChanged, err := o.runRound(ctx, planner)
+		stateChanged, err := o.runRound(ctx, planner, prefetcher)
 		err = errors.Join(err, ctx.Err())
 		if err != nil {
 			return err
@@ -167,6 +179,7 @@ func (o *Orchestrator) scheduleWhileLeader(ctx context.Context) (err error) {
 		}
 		select {
 		case <-stateChanged:
+		case <-prefetcher.wakeup:
 		case <-pollTimer:
 			pollTimer = notify.AfterTick(planner.PollInterval())
 		case <-leadershipChanged:
@@ -177,7 +190,7 @@ func (o *Orchestrator) scheduleWhileLeader(ctx context.Context) (err error) {
 }
 
 // runRound plans and appends one round. If there was nothing to do, it returns a channel that the next event closes.
-func (o *Orchestrator) runRound(ctx context.Context, planner *scheduler.Scheduler) (stateChanged <-chan struct{}, err error) {
+func (o *Orchestrator) runRound(ctx context.Context, planner *scheduler.Scheduler, prefetcher *prefetcher) (stateChanged <-chan struct{}, err error) {
 	var decisions []*scheduler.Decision
 	var stateErr error
 	err = o.fold.withState(ctx, func(state *model.State) {
@@ -185,7 +198,7 @@ func (o *Orchestrator) runRound(ctx context.Context, planner *scheduler.Schedule
 			stateErr = api.Errorf(api.CodeUnavailable, "the build state was replaced, because retention had passed it")
 			return
 		}
-		decisions = planner.Plan(o.newEnvironment(ctx))
+		decisions = planner.Plan(o.newEnvironment(ctx, prefetcher, state.Position))
 		if len(decisions) == 0 && !planner.HasBacklog() {
 			stateChanged = o.fold.applied.Changed()
 		}
@@ -204,45 +217,31 @@ func (o *Orchestrator) runRound(ctx context.Context, planner *scheduler.Schedule
 	return stateChanged, errors.Join(err, stateErr)
 }
 
-func (o *Orchestrator) newEnvironment(ctx context.Context) scheduler.Environment {
-	o.readGuard.startRound()
-	return scheduler.Environment{
-		RealmTime: o.config.Now(),
-		Monotonic: time.Since(o.createdAt),
-		Reader: func(request api.ReadStreamRequest) (api.StreamPage, error) {
-			read := func() (api.StreamPage, error) { return readWithTimeout(ctx, o.config.Store.ReadStream, request) }
-			// Most reads are of these streams, which retention keeps on every node.
-			if kind, _ := model.SplitStream(request.Stream); partition.Realm(request.Stream) == o.config.Realm && (kind == model.KindPartition || kind == model.KindConsumer) {
-				return read()
-			}
-			return guardRead(&o.readGuard, request.Stream, read)
-		},
-		AreExported: o.config.AreExported, HidesLineage: o.config.HidesLineage,
-		ReadEvents: func(request api.ReadEventsRequest) (api.EventPage, error) {
-			return guardRead(&o.readGuard, cmp.Or(request.Filter.StreamPrefix, request.Realm), func() (api.EventPage, error) {
-				return readWithTimeout(ctx, o.config.Store.ReadEvents, request)
-			})
-		},
+// newEnvironment starts a round of a State at position.
+func (o *Orchestrator) newEnvironment(ctx context.Context, prefetcher *prefetcher, position api.Position) scheduler.Environment {
+	reader := &roundReader{ctx: ctx, store: o.config.Store, realm: o.config.Realm, prefetcher: prefetcher}
+	environment := scheduler.Environment{
+		RealmTime: o.config.Now(), Monotonic: time.Since(o.createdAt),
+		Reader: reader.readStream, ReadEvents: reader.readEvents,
+		AreExported: o.config.AreExported, HidesLineage: o.config.HidesLineage, AwaitsOutput: o.config.AwaitsOutput, LacksOutput: o.config.LacksOutput,
+		ListAbandonedRanges: o.config.ListAbandonedRanges,
 		CheckSources: func(partition string, filters []api.Filter) (bool, error) {
 			return o.sourceChecker.pollCheck(ctx, partition, filters)
 		},
 		ListStreams: func(request api.ListStreamsRequest) (api.StreamList, error) {
-			return guardRead(&o.readGuard, request.Prefix, func() (api.StreamList, error) { return o.config.Store.ListStreams(ctx, request) })
+			return o.config.Store.ListStreams(ctx, request)
 		},
-		ReadTopology: func() (model.Topology, error) {
-			// The serials are read first, so that the status has the report with which each of those links has started.
-			var serials map[string]uint64
-			if o.config.MapLinkSerials != nil {
-				serials = o.config.MapLinkSerials()
-			}
-			topology, err := o.readStaleTopology(ctx)
-			topology.LinkSerials = serials
-			return topology, err
-		},
+		ReadTopology: func() (model.Topology, error) { return o.readStaleTopology(ctx) },
 	}
+	if o.config.ReadView != nil {
+		reader.view, environment.Prefetcher = o.config.ReadView(), prefetcher
+		// The view that describes the mirrors follows the topology of the round.
+		prefetcher.startRound(position, environment.Monotonic, func() map[string]event.MirrorProgress { return o.config.ReadView().DescribeMirrors() })
+	}
+	return environment
 }
 
 func (o *Orchestrator) readStaleTopology(ctx context.Context) (model.Topology, error) {
-	status, err := o.config.Store.Status(ctx)
+	status, err := api.ReadStatus(ctx, o.config.Store, api.StatusRequest{Health: api.HealthOmitted})
 	return model.NewTopology(status), err
 }

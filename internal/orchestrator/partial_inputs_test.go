@@ -146,3 +146,28 @@ func TestRealmPatternWithoutAMatchFailsTheWant(t *testing.T) {
 		require.Contains(t, site.awaitWant(site.createWant("site/report"), api.WantFailed).Message, `no realm that matches "plant-*"`)
 	})
 }
+
+func TestWantIsStaleIfTheRebuildOfAnOmittedInputFails(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		rollup, report := hourlyRollupJob, newJob("report")
+		rollup.MaxAttempts = 1
+		report.OptionalInputs = []string{"rollup/1"}
+		report.OptionalAfter = api.Duration(time.Second)
+		site.applyJobs(rollup, report)
+		site.startWorker("w", 2)
+		site.setBehavior(func(run *model.RunScheduled) (time.Duration, model.RunOutcome) {
+			if run.Partition == "site/report" {
+				return 5 * time.Minute, success
+			} else if run.Replaces != nil {
+				return time.Second, model.NewRunFailure(model.ReasonExitStatus, "injected failure")
+			}
+			return 2 * time.Second, success
+		})
+		site.createWant("site/report")
+		advanceTime(5 * time.Second)
+		require.Equal(t, api.PartitionBuilt, site.getPartition("site/rollup/1").State)
+		id := site.createWant("site/report")
+		site.appendReading("sensor/1/late", "{}")
+		require.True(t, site.awaitWant(id, api.WantSatisfied).Stale)
+	})
+}

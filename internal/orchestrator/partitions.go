@@ -14,11 +14,19 @@ import (
 
 func describePartition(q *query, realm, path string) (api.Partition, string, error) {
 	name := realm + "/" + path
-	head, err := q.readHeadWithStaleness(name)
-	return api.Partition{
-		Partition: name, State: head.State, Job: head.Job, RunID: head.RunID, CodeVersion: head.CodeVersion,
-		Output: head.Output, Message: head.Message, UpdatedAt: head.Time, Inputs: head.Inputs, OmittedInputs: head.OmittedInputs,
-	}, "", err
+	status, err := q.readAheadFor(realm).evaluateWithSources(name)
+	result := api.Partition{Partition: name, UpdatedAt: status.Head.Time}
+	result.State, result.Message = status.Summarize()
+	record := status.Head.PartitionRecord
+	if result.State == api.PartitionStale {
+		record = status.Instance.PartitionRecord
+	}
+	result.Job, result.RunID, result.CodeVersion = record.Job, record.RunID, record.CodeVersion
+	if result.State == api.PartitionBuilt || result.State == api.PartitionStale {
+		result.Output, result.Inputs, result.OmittedInputs = record.Output, record.Inputs, record.OmittedInputs
+		result.Unconfirmed = status.NeedsConfirmation || status.HasUnmirroredInput
+	}
+	return result, "", err
 }
 
 // GetPartition implements api.Builds. A partition without a run exists if a job matches it.
@@ -26,12 +34,13 @@ func (o *Orchestrator) GetPartition(ctx context.Context, request api.PartitionRe
 	if err := partition.Validate(request.Partition); err != nil {
 		return api.Partition{}, err
 	}
-	q, realm := o.newQuery(ctx), partition.Realm(request.Partition)
+	realm := partition.Realm(request.Partition)
+	q := o.newQuery(ctx).readAheadFor(realm)
 	result, err := getItem(q, describePartition, api.GetRequest{ID: request.Partition})
 	if err == nil && result.RunID == "" {
 		result.Job, err = q.findJobName(request.Partition)
 	}
-	if err == nil && result.State == api.PartitionBuilt {
+	if err == nil && (result.State == api.PartitionBuilt || result.State == api.PartitionStale) {
 		result.Consumers, err = q.appendConsumers(nil, realm, result.RunID, api.MaxBuildListLimit+1)
 		result.Consumers, result.ConsumersTruncated = truncateList(result.Consumers, api.MaxBuildListLimit)
 	}
@@ -85,9 +94,13 @@ func (o *Orchestrator) GetOutput(ctx context.Context, request api.PartitionReque
 	if err := partition.Validate(request.Partition); err != nil {
 		return api.OutputContent{}, err
 	}
-	q := o.newQuery(ctx)
-	head, err := q.readHeadWithStaleness(request.Partition)
-	hasInstance := head.State == api.PartitionBuilt || head.State == api.PartitionStale
+	q := o.newQuery(ctx).readAheadFor(partition.Realm(request.Partition))
+	status, err := q.evaluateWithSources(request.Partition)
+	head, hasInstance := status.Instance, status.IsUsable()
+	head.State, _ = status.Summarize()
+	if hasInstance && status.Staleness != 0 {
+		head.State = api.PartitionStale
+	}
 	if err == nil && !hasInstance && request.LastGood {
 		head.PartitionRecord, _, err = model.ReadLatest[model.PartitionRecord](q.reader, model.PartitionStream(request.Partition), model.TypePartitionBuilt)
 		hasInstance = head.RunID != ""
@@ -103,10 +116,15 @@ func (o *Orchestrator) GetOutput(ctx context.Context, request api.PartitionReque
 	if err != nil || head.Output == nil {
 		return content, err
 	}
-	var data bytes.Buffer
 	content.Output = *head.Output
+	if input := (model.Input{Instance: content.Instance, Output: head.Output}); model.NameCopyStream(o.config.Realm, input) != "" {
+		stored, err := q.reader.ReadStoredOutput(input)
+		content.Data = stored.Data
+		return content, err
+	}
+	var data bytes.Buffer
 	if content.URI == "" {
-		err = q.reader.CopyOutput(&data, content.Instance, content.Output)
+		err = q.explainMissingOutput(request.Partition, head, q.reader.CopyOutput(&data, content.Instance, content.Output))
 	}
 	content.Data = data.Bytes()
 	return content, err

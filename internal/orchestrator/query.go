@@ -12,6 +12,7 @@ import (
 	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 	"github.com/kolvana/realmlog/internal/orchestrator/partition"
+	"github.com/kolvana/realmlog/internal/orchestrator/scheduler"
 )
 
 // inputsPerRead is the count of inputs that cost as much to expand or decode as one read of a stream.
@@ -37,17 +38,25 @@ type query struct {
 	scannedEvent *api.Event
 	// heads caches the partitions that diagnosePartition has read.
 	heads map[string]model.PartitionHead
-	// latestJobs caches listLatestJobs.
-	latestJobs map[string]model.JobSet
+	// sourceTail is nil before evaluateWithSources.
+	sourceTail *scheduler.SourceTail
+	// facts and evaluators cache loadEvaluator.
+	facts      *model.Facts
+	evaluators map[string]*model.Evaluator
 	// hasMirrorTimeout is true once a read has exceeded the timeout of limitMirrorReads.
 	hasMirrorTimeout bool
+	// earlyQuery caches readAheadFor, whose result has readsEarlyResults.
+	earlyQuery        *query
+	readsEarlyResults bool
+	// ownerStream is where another realm records the open want that was described last, or empty.
+	ownerStream string
 	// cost counts the reads of streams so far, and other work of about that size.
 	cost int
 }
 
 func (o *Orchestrator) newQuery(ctx context.Context) *query {
 	q := &query{Orchestrator: o, ctx: ctx, confirmedRealms: make(map[string]bool), remoteStates: make(map[string]*model.State), heads: make(map[string]model.PartitionHead)}
-	q.latestJobs = make(map[string]model.JobSet)
+	q.evaluators = make(map[string]*model.Evaluator)
 	q.reader = func(request api.ReadStreamRequest) (api.StreamPage, error) {
 		return o.config.Store.ReadStream(ctx, q.prepareRead(request))
 	}
@@ -259,6 +268,12 @@ func (q *query) awaitSeal(stream, requester string) (isSealed bool, err error) {
 		ctx, cancel = context.WithTimeout(ctx, ownSealPollInterval)
 		defer cancel()
 	}
+	if q.ownerStream != "" {
+		var cancel context.CancelFunc
+		ctx, cancel = q.withEarlySeal(ctx, q.ownerStream)
+		defer cancel()
+		q.ownerStream = ""
+	}
 	next := api.ReadStreamRequest{Stream: stream, Limit: 1, Wait: true}
 	for page := (api.StreamPage{}); !page.Sealed; next.From, next.History = new(page.LastVersion+1), page.History {
 		page, err = q.config.Store.ReadStream(ctx, next)
@@ -293,6 +308,7 @@ func resolveID(id string) (string, error) {
 func (q *query) createItem(kind model.Kind, id string, build func(*model.Batch)) error {
 	batch := model.NewBatch(q.config.Realm, string(kind)+":"+id)
 	build(batch)
+	batch.Require(model.KindOperation.Stream(q.config.Realm, id), api.NoStream)
 	err := q.appendBatch(batch)
 	if api.CodeOf(err) == api.CodeEventIDExpired {
 		// Retention keeps the first event of an item that has not ended.
@@ -305,9 +321,29 @@ func (q *query) createItem(kind model.Kind, id string, build func(*model.Batch))
 		}
 	}
 	if api.CodeOf(err) == api.CodeEventIDConflict || model.IsConflict(err) {
-		return api.Errorf(api.CodeEventIDConflict, "%s %q exists with other parameters; use another id", kind, id)
+		return describeIDConflict(kind, id)
 	}
 	return err
+}
+
+func describeIDConflict(kind model.Kind, id string) error {
+	return api.Errorf(api.CodeEventIDConflict, "%s %q exists with other parameters; use another id", kind, id)
+}
+
+// appendAfterLast appends a batch that is conditional on the last version of stream, so
+// that an attempt with an unknown outcome cannot commit after a later request.
+func (q *query) appendAfterLast(stream string, build func(batch *model.Batch, last api.Event)) error {
+	for {
+		last, _, err := q.reader.ReadEvent(stream, api.StreamEnd)
+		if err != nil {
+			return err
+		}
+		batch := model.NewBatch(q.config.Realm, model.GenerateNonce())
+		build(batch, last)
+		if err := q.appendBatch(batch); api.CodeOf(err) != api.CodeWrongExpectedVersion {
+			return err
+		}
+	}
 }
 
 // cancelItem appends a cancel, and ignores that the item has ended meanwhile.

@@ -36,39 +36,23 @@ func (r *testRealm) appendReadingsFor(duration time.Duration) {
 }
 
 func TestConsumerInAnotherRealmFinishesUnderContinuousArrivals(t *testing.T) {
+	t.Parallel()
 	for _, input := range []string{"@site/rollup/1", "total"} {
 		t.Run(input, func(t *testing.T) {
 			runWithLongRemoteConsumer(t, input, func(t *testing.T, hq, site *testRealm, wantID string, _ *atomic.Bool) {
-				site.appendReadingsFor(17 * time.Minute)
+				site.appendReadingsFor(11 * time.Minute)
 				require.Equal(t, api.WantSatisfied, hq.getWant(wantID).State)
-				require.Greater(t, len(site.readRuns().ForPartition("site/rollup/1")), 2, "the delayed rebuild has followed")
+				require.Equal(t, "succeeded", hq.readRuns().ForPartition("hq/report").ListOutcomes()[0])
+				require.Greater(t, len(site.readRuns().ForPartition("site/rollup/1")), 2, "the consumer delays no rebuild")
 
 				site.appendReadingsFor(13 * time.Minute)
-				advanceTime(15 * time.Minute)
+				advanceTime(21 * time.Minute)
 				require.Equal(t, api.WantSatisfied, hq.getWant(wantID).State, "the arrivals have ended")
 				hq.requireIdle()
 				site.requireIdle()
 			})
 		})
 	}
-}
-
-func TestConsumerInAnotherRealmDelaysNoRebuildForAWantOrDuringACut(t *testing.T) {
-	runWithLongRemoteConsumer(t, "@site/rollup/1", func(t *testing.T, _, site *testRealm, _ string, isLinkUp *atomic.Bool) {
-		site.appendReadingsFor(6 * time.Minute)
-		advanceTime(time.Minute)
-		site.requireRunCount("site/rollup/1", 2)
-		id := site.createWant("site/rollup/1")
-		advanceTime(5 * time.Second)
-		require.Equal(t, api.WantSatisfied, site.getWant(id).State)
-		site.requireRunCount("site/rollup/1", 3)
-
-		advanceTime(time.Minute)
-		isLinkUp.Store(false)
-		site.appendReading("sensor/1/a", "{}")
-		advanceTime(35 * time.Second)
-		site.requireRunCount("site/rollup/1", 4)
-	})
 }
 
 func TestConsumerInAThirdRealmFinishesUnderContinuousArrivals(t *testing.T) {

@@ -315,11 +315,11 @@ func TestWantThatFollowsATaintIsNotSatisfiedByARunThatEndsDuringIt(t *testing.T)
 	})
 }
 
-func TestWantThatIsDeliveredAfterItsTTLExpiresOnlyIfThePartitionWasBuiltLate(t *testing.T) {
+func TestWantThatIsDeliveredAfterItsTTLExpiresUnlessThePartitionIsBuiltAtTheImport(t *testing.T) {
 	runWithHeadquarters(t, func(t *testing.T, hq, site *testRealm, isLinkUp *atomic.Bool) {
 		site.applyJobs(newJob("a/{n}"))
 		isLinkUp.Store(false)
-		for _, id := range []string{"early", "late"} {
+		for _, id := range []string{"early", "late", "unbuilt"} {
 			call(t, hq.CreateWant, api.CreateWantRequest{ID: id, Partition: "site/a/" + id, TTL: api.Duration(time.Minute)})
 		}
 		built := site.build("site/a/early")
@@ -327,6 +327,8 @@ func TestWantThatIsDeliveredAfterItsTTLExpiresOnlyIfThePartitionWasBuiltLate(t *
 		site.build("site/a/late")
 		isLinkUp.Store(true)
 		require.Equal(t, built.RunID, hq.awaitWant("early", api.WantSatisfied).RunID)
-		hq.awaitWant("late", api.WantExpired)
+		hq.awaitWant("late", api.WantSatisfied)
+		hq.awaitWant("unbuilt", api.WantExpired)
+		site.requireRunCount("site/a/unbuilt", 0)
 	})
 }

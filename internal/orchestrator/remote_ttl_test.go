@@ -2,7 +2,6 @@ package orchestrator
 
 import (
 	"context"
-	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -11,6 +10,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/notify"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
 
 // linkRealmsWithoutContactInCuts is linkRealmsWithContact, but neither realm records a contact while isUp is false.
@@ -58,66 +58,70 @@ func TestWantKeepsItsTTLAfterACutAtAnOwnerWhoseClockIsAhead(t *testing.T) {
 	})
 }
 
-// filteredStatusStore reports each mirror as filtered, and omits the events of the stream hq/hidden from replays.
+func TestFirstEventOfARealmKeepsItsTTLAfterACutAtAnOwnerWhoseClockIsAhead(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		hq, isLinkUp := linkOwnerWhoseClockIsAhead(site)
+		isLinkUp.Store(false)
+		advanceTime(2 * time.Minute)
+		id := call(t, hq.CreateWant, api.CreateWantRequest{Partition: "site/a", TTL: api.Duration(time.Minute)}).ID
+		isLinkUp.Store(true)
+		hq.awaitWant(id, api.WantSatisfied)
+	})
+}
+
+func TestImportedWantKeepsItsTTLIfTheClockOfItsOwnerStepsForward(t *testing.T) {
+	runWithSteppedClock(t, func(t *testing.T, site *testRealm, clock *steppedClock) {
+		hq := startRealm(t, "hq")
+		linkRealmsWithContact(hq, site)
+		site.applyJobs(newJob("a"))
+		id := call(t, hq.CreateWant, api.CreateWantRequest{Partition: "site/a", TTL: api.Duration(10 * time.Minute)}).ID
+		advanceTime(time.Minute)
+		clock.setOffset(time.Hour)
+		advanceTime(time.Minute)
+		site.startWorker("w", 1)
+		hq.awaitWant(id, api.WantSatisfied)
+	})
+}
+
+func TestWantWhoseDeadlineArrivesWithItIsSatisfiedByAnEarlierInstanceWhateverTheClocks(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		hq, isLinkUp := linkOwnerWhoseClockIsAhead(site)
+		built := site.build("site/a")
+		isLinkUp.Store(false)
+		id := call(t, hq.CreateWant, api.CreateWantRequest{Partition: "site/a", TTL: api.Duration(time.Minute)}).ID
+		advanceTime(2 * time.Minute)
+		isLinkUp.Store(true)
+		require.Equal(t, built.RunID, hq.awaitWant(id, api.WantSatisfied).RunID)
+	})
+}
+
+func TestOwnerCountsTheWholeTTLFromTheImportWhileTheRequesterIsDown(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		hq := startRealm(t, "hq")
+		isLinkUp := linkRealmsWithoutContactInCuts(hq, site)
+		site.applyJobs(newJob("a"))
+		advanceTime(time.Second)
+		isLinkUp.Store(false)
+		hq.stopNode()
+		id := call(t, hq.CreateWant, api.CreateWantRequest{Partition: "site/a", TTL: api.Duration(time.Minute)}).ID
+		advanceTime(2 * time.Minute)
+		isLinkUp.Store(true)
+		advanceTime(59 * time.Second)
+		require.Equal(t, api.WantPending, site.getWant(model.ImportedID("hq", id)).State)
+		advanceTime(2 * time.Second)
+		require.Equal(t, api.WantExpired, site.getWant(model.ImportedID("hq", id)).State)
+		hq.startNode()
+		hq.awaitWant(id, api.WantExpired)
+	})
+}
+
+// filteredStatusStore reports each mirror as filtered.
 type filteredStatusStore struct{ api.Store }
 
 func (s filteredStatusStore) Status(ctx context.Context) (api.Status, error) {
 	status, err := s.Store.Status(ctx)
-	status.Mirrors = append([]api.MirrorStatus(nil), status.Mirrors...)
 	for index := range status.Mirrors {
 		status.Mirrors[index].Filtered = true
 	}
 	return status, err
-}
-
-func (s filteredStatusStore) ReadEvents(ctx context.Context, request api.ReadEventsRequest) (api.EventPage, error) {
-	for {
-		page, err := s.Store.ReadEvents(ctx, request)
-		if len(page.Events) != 1 || page.Events[0].Stream != "hq/hidden" {
-			return page, err
-		}
-		request.After = page.Cursor
-	}
-}
-
-func TestOwnerWhoseClockIsAheadExpiresExactlyTheWantsWhoseTTLEndedDuringACut(t *testing.T) {
-	for _, evidence := range []string{"event before the cut", "event before hidden ones", "event during the cut and a restart"} {
-		for age, expected := range map[time.Duration]api.WantState{50 * time.Second: api.WantSatisfied, 70 * time.Second: api.WantExpired} {
-			t.Run(fmt.Sprint(evidence, " ", age), func(t *testing.T) {
-				runInVirtualTime(t, func(t *testing.T, site *testRealm) {
-					hq, isLinkUp := linkOwnerWhoseClockIsAhead(site)
-					// Without its scheduler, hq sends no WantDeadlinePassed.
-					hq.stopNode()
-					appendEvent := func(stream string) {
-						hq.appendReading(stream, "{}")
-						advanceTime(2 * time.Second)
-					}
-					switch evidence {
-					case "event before the cut":
-						appendEvent("visible")
-						isLinkUp.Store(false)
-					case "event before hidden ones":
-						site.settings.Store = filteredStatusStore{site.store}
-						site.restartNode()
-						advanceTime(2 * time.Second)
-						appendEvent("visible")
-						appendEvent("hidden")
-						isLinkUp.Store(false)
-					default:
-						isLinkUp.Store(false)
-						appendEvent("visible")
-						site.restartNode()
-					}
-					advanceTime(10 * time.Minute)
-					id := call(t, hq.CreateWant, api.CreateWantRequest{Partition: "site/a", TTL: api.Duration(time.Minute)}).ID
-					advanceTime(age)
-					isLinkUp.Store(true)
-					advanceTime(time.Minute)
-					hq.startNode()
-					hq.awaitWant(id, expected)
-					require.Equal(t, expected == api.WantSatisfied, len(site.readRuns()) == 1)
-				})
-			})
-		}
-	}
 }

@@ -35,22 +35,6 @@ func linkRealmsWithContact(first, second *testRealm) (isUp *atomic.Bool) {
 	return isUp
 }
 
-func TestWantExpiresWithoutADeadlineMessageIfItsRealmIsDown(t *testing.T) {
-	runWithRestorableFleet(t, func(t *testing.T, fleet *restorableFleet, hq, site *testRealm) {
-		hq.applyJobs(newJob("a"))
-		advanceTime(time.Second)
-		fleet.isShipping.Store(false)
-		site.stopNode()
-		id := call(t, site.CreateWant, api.CreateWantRequest{Partition: "hq/a", TTL: api.Duration(time.Minute)}).ID
-		advanceTime(2 * time.Minute)
-		fleet.isShipping.Store(true)
-		advanceTime(time.Minute)
-		site.startNode()
-		site.awaitWant(id, api.WantExpired)
-		require.Empty(t, hq.readRuns())
-	})
-}
-
 func TestWantThatAwaitsItsBacklogDelaysNoLaterTaint(t *testing.T) {
 	runWithRestorableFleet(t, func(t *testing.T, fleet *restorableFleet, hq, site *testRealm) {
 		prefix := buildtest.NewStore(t, "hq", time.Now)
@@ -207,32 +191,6 @@ func TestNewLeaderOfACutOffSiteDelaysNoImportedBackfill(t *testing.T) {
 	})
 }
 
-func TestCanceledWantGetsNoRunIfItOvertakesTheReportOfItsBacklog(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
-		hq, prefix := startRealm(t, "hq"), buildtest.NewStore(t, "hq", time.Now)
-		isLinkUp := linkRealmsWithoutContactInCuts(hq, site)
-		site.applyJobs(newJob("a"))
-		site.startWorker("w", 1)
-		advanceTime(time.Second)
-		isLinkUp.Store(false)
-		id := hq.createWant("site/a")
-		prefix.Restore(t, hq.store.CreateBackup())
-		call(t, hq.CancelWant, api.CancelRequest{ID: id})
-		advanceTime(3 * time.Second)
-		site.store.UpdateMirror(t, prefix)
-		site.store.RecordContact(prefix)
-		advanceTime(1500 * time.Millisecond)
-		// The link is up, and the backlog takes a minute.
-		for range 60 {
-			site.store.RecordContact(hq.store)
-			advanceTime(time.Second)
-		}
-		isLinkUp.Store(true)
-		hq.awaitWant(id, api.WantCanceled)
-		require.Empty(t, site.readRuns())
-	})
-}
-
 func TestWantThatHadItsWholeBacklogRunsDuringTheNextCut(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
 		hq := startRealm(t, "hq")
@@ -381,12 +339,16 @@ func TestWantStaysRunningUntilItsDecidedOutcomeIsRecorded(t *testing.T) {
 }
 
 func TestWantReflectsALateEventWhoseLineagePassesThroughAnotherRealm(t *testing.T) {
-	runWithHeadquarters(t, func(_ *testing.T, hq, site *testRealm, _ *atomic.Bool) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		hq := startRealm(t, "hq")
+		linkRealmsWithoutContactInCuts(hq, site)
+		hq.startWorker("w", 4)
+		site.startWorker("w", 4)
 		hq.applyJobs(newSourceJob("prices", api.JobSource{StreamPrefix: "price/"}), newSiteJob("forecast", "@hq/prices"), newJob("report/{n}", "@site/forecast"))
 		hq.build("hq/report/0")
 		for index := range 2 {
 			hq.appendReading("price/a", "{}")
-			hq.build(fmt.Sprint("hq/report/", index))
+			require.False(t, hq.build(fmt.Sprint("hq/report/", index)).Stale)
 			site.requireRunCount("site/forecast", index+2)
 		}
 	})

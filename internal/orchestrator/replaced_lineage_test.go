@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/base/knownissue"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
 
@@ -34,28 +33,26 @@ func TestLateEventStopsNoScheduleOfACutOffSite(t *testing.T) {
 		site.appendReading("sensor/late", "{}")
 		advanceTime(time.Minute)
 		site.requireRunCount("site/rollup", 2)
-		// A client's want must reflect the late event, whether it precedes the tick, follows it, or is for a consumer.
+		// A client's want must say that it lacks the late event, whether it precedes the tick, follows it, or is for a consumer.
 		ids := []string{site.createWant("site/forecast/0003"), site.createWant("site/plan/0002")}
 		advanceTime(time.Minute)
 		site.restartNode()
 		ids = append(ids, site.createWant("site/forecast/0002"))
 		advanceTime(time.Minute)
 		for _, name := range []string{"site/forecast/0002", "site/forecast/0003", "site/forecast/0004"} {
-			require.Equal(t, api.PartitionBuilt, site.getPartition(name).State, name)
+			require.Equal(t, api.PartitionStale, site.getPartition(name).State, name)
 			site.requireRunCount(name, 1)
 		}
 		require.Empty(t, call(t, site.ListWants, api.BuildListRequest{State: api.StateActive, Source: model.SourceSchedule}).Wants)
 		for _, id := range ids {
-			site.requireBlocked(id, "realm hq has tainted hq/model, whose input site/rollup is invalid")
+			require.True(t, site.awaitWant(id, api.WantSatisfied).Stale)
 		}
 
 		setLinkState(true)
-		for _, id := range ids {
-			site.awaitWant(id, api.WantSatisfied)
-		}
 		advanceTime(20 * time.Second)
 		hq.requireRunCount("hq/model", 2)
-		site.requireRunCount("site/plan/0002", 1)
+		site.requireRunCount("site/plan/0002", 2)
+		site.requireStale()
 		for _, name := range []string{"site/forecast/0002", "site/forecast/0003", "site/forecast/0004"} {
 			require.Equal(t, hq.getPartition("hq/model").RunID, site.getPartition(name).Inputs[0].RunID, name)
 		}
@@ -89,7 +86,7 @@ func TestScheduleOfAConnectedSiteAwaitsTheRebuildAfterALateEvent(t *testing.T) {
 	})
 }
 
-func TestKnownIssueCutDuringTheRebuildOfAnInputAfterALateEventStopsNoSchedule(t *testing.T) {
+func TestCutDuringTheRebuildOfAnInputAfterALateEventStopsNoSchedule(t *testing.T) {
 	runWithScheduledRemoteConsumer(t, func(t *testing.T, hq, site *testRealm, setLinkState func(bool)) {
 		hq.applyJobs(newSourceJob("model", api.JobSource{StreamPrefix: "price/"}))
 		hq.setJobDuration(time.Minute)
@@ -99,7 +96,10 @@ func TestKnownIssueCutDuringTheRebuildOfAnInputAfterALateEventStopsNoSchedule(t 
 		require.Equal(t, api.PartitionBuilding, site.getPartition("hq/model").State)
 		setLinkState(false)
 		advanceTime(time.Minute)
-		knownissue.ExpectFailure(t, site.getPartition("site/forecast/0002").State == api.PartitionBuilt, "the mirror has the taint of the input, but not its next instance")
+		require.Equal(t, api.PartitionStale, site.getPartition("site/forecast/0002").State)
+		setLinkState(true)
+		advanceTime(time.Minute)
+		require.Equal(t, hq.getPartition("hq/model").RunID, site.getPartition("site/forecast/0002").Inputs[0].RunID)
 	})
 }
 
@@ -146,7 +146,7 @@ func TestLateEventHidesNoTaintOfAClientFromACutOffSite(t *testing.T) {
 	}
 }
 
-func TestRunWithOutdatedInputsFailsNoWant(t *testing.T) {
+func TestRunThatFailedOnStaleInputsIsRepeatedOnceTheyAreRebuilt(t *testing.T) {
 	runWithScheduledRemoteConsumer(t, func(_ *testing.T, hq, site *testRealm, setLinkState func(bool)) {
 		outdatedRunID := hq.getPartition("hq/model").RunID
 		setLinkState(false)
@@ -165,8 +165,9 @@ func TestRunWithOutdatedInputsFailsNoWant(t *testing.T) {
 		site.requireRunCount("site/forecast/0002", 3)
 		site.requireRunCount("site/forecast/unscheduled", 3)
 		setLinkState(true)
+		advanceTime(time.Minute)
 		for _, id := range ids {
-			site.awaitWant(id, api.WantSatisfied)
+			require.Equal(t, api.PartitionBuilt, site.getPartition(site.awaitWant(id, api.WantFailed).Partition).State)
 		}
 	})
 }

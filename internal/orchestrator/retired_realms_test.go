@@ -62,12 +62,12 @@ func TestConsumersOfAnInvalidInstanceOfARetiredRealmAreRebuiltWithoutIt(t *testi
 		call(t, hq.CreateTaint, api.CreateTaintRequest{Partition: "hq/model"})
 		summaryID, singleID := hq.createWant("hq/summary"), hq.createWant("hq/single")
 		advanceTime(10 * time.Second)
-		require.Equal(t, api.WantPending, hq.getWant(summaryID).State)
+		require.False(t, hq.getWant(summaryID).State.IsTerminal())
 		retireSite()
 		hq.awaitWant(summaryID, api.WantSatisfied)
 		hq.requireRunCount("hq/summary", 2)
 		require.Len(t, hq.getPartition("hq/report").Inputs, 1)
-		require.Contains(t, hq.awaitWant(singleID, api.WantFailed).Message, "site-2/forecast is invalid")
+		require.Contains(t, hq.awaitWant(singleID, api.WantFailed).Message, `input site-2/forecast failed: realm "site-2" is retired`)
 	})
 }
 

@@ -14,8 +14,8 @@ import (
 // logPollInterval is how often a waiting GetRunLogs reads the log and the run.
 const logPollInterval = 200 * time.Millisecond
 
-// qualifyRunID returns REALM/ID for a run ID, which names its realm.
-func qualifyRunID(reference string) string {
+// QualifyRunID returns REALM/ID for a run ID, which names its realm.
+func QualifyRunID(reference string) string {
 	if strings.Contains(reference, "/") || !strings.Contains(reference, ".") {
 		return reference
 	}
@@ -36,6 +36,10 @@ func (q *query) readRun(realm, id string) (scheduled model.RunScheduled, first, 
 }
 
 func describeRun(q *query, realm, id string) (run api.Run, openStream string, err error) {
+	isPending, refusal, err := q.readLastCommand(realm, model.KindRun, id)
+	if err != nil {
+		return run, "", err
+	}
 	scheduled, first, last, err := q.readRun(realm, id)
 	if err != nil {
 		return run, "", err
@@ -44,6 +48,7 @@ func describeRun(q *query, realm, id string) (run api.Run, openStream string, er
 		ID: id, Realm: realm, Partition: scheduled.Partition, State: api.RunScheduled, WantIDs: scheduled.WantIDs, WantIDsTruncated: scheduled.WantIDsTruncated,
 		Job: scheduled.Job.Name, JobRealm: scheduled.Job.Realm, JobVersion: scheduled.Job.Version, Command: scheduled.Job.Command,
 		Worker: scheduled.Worker, Attempt: scheduled.Attempt, Inputs: scheduled.ListInputInstances(), ScheduledAt: first.Time,
+		CodeVersion: scheduled.Job.CodeVersion, Sources: scheduled.Job.Sources,
 	}
 	lastLiveVersion := last.Version
 	if last.Seal {
@@ -60,6 +65,7 @@ func describeRun(q *query, realm, id string) (run api.Run, openStream string, er
 		}
 	}
 	if !last.Seal {
+		run.PendingDelivery, run.Refusal = isPending, refusal
 		return run, first.Stream, nil
 	}
 	outcome, _ := model.DecodeRunOutcome(last)
@@ -69,13 +75,13 @@ func describeRun(q *query, realm, id string) (run api.Run, openStream string, er
 
 // GetRun implements api.Builds.
 func (o *Orchestrator) GetRun(ctx context.Context, request api.GetRequest) (api.Run, error) {
-	request.ID = qualifyRunID(request.ID)
+	request.ID = QualifyRunID(request.ID)
 	return getItem(o.newQuery(ctx), describeRun, request)
 }
 
 // GetRunLogs implements api.Builds.
 func (o *Orchestrator) GetRunLogs(ctx context.Context, request api.RunLogsRequest) (api.RunLogs, error) {
-	realm, id := o.splitReference(qualifyRunID(request.ID))
+	realm, id := o.splitReference(QualifyRunID(request.ID))
 	for {
 		logs, err := o.newQuery(ctx).readLogs(realm, id, request.From)
 		if err != nil || !request.Wait || logs.End || logs.Next > request.From {
@@ -128,12 +134,15 @@ func (q *query) isLogComplete(realm, id string) (bool, error) {
 
 // CancelRun implements api.Builds.
 func (o *Orchestrator) CancelRun(ctx context.Context, request api.CancelRequest) (api.Run, error) {
-	request.ID = qualifyRunID(request.ID)
-	id, err := o.resolveCancel(model.KindRun, request)
-	if err != nil {
+	request.ID = QualifyRunID(request.ID)
+	if err := model.ValidateReason(request.Reason); err != nil {
 		return api.Run{}, err
 	}
 	q := o.newQuery(ctx)
+	realm, id := o.splitReference(request.ID)
+	if realm != o.config.Realm {
+		return q.cancelRemoteRun(realm, id, request.Reason)
+	}
 	scheduled, _, _, err := q.readRun(o.config.Realm, id)
 	if err == nil {
 		err = q.cancelItem(func(batch *model.Batch) {
@@ -145,6 +154,18 @@ func (o *Orchestrator) CancelRun(ctx context.Context, request api.CancelRequest)
 		return api.Run{}, err
 	}
 	return readBack(q, describeRun, id)
+}
+
+func (q *query) cancelRemoteRun(realm, id, reason string) (api.Run, error) {
+	run, _, err := describeRun(q, realm, id)
+	if err != nil || run.State.IsTerminal() {
+		return run, err
+	}
+	if err := q.sendCommand(realm, model.KindRun, model.Command{Action: model.ActionCancelRun, Name: id, Reason: cmp.Or(reason, canceledByRequest)}); err != nil {
+		return api.Run{}, err
+	}
+	run, _, err = describeRun(q, realm, id)
+	return run, describeReadBackError(id, err)
 }
 
 // ListRuns implements api.Builds.

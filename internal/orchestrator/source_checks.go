@@ -1,12 +1,14 @@
 package orchestrator
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"sync"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
 
 // sourceCheckTimeout bounds a check. A result that is not collected is discarded after twice that.
@@ -31,6 +33,8 @@ func (c *sourceChecker) pollCheck(ctx context.Context, partition string, filters
 		check = sourceCheck{time.Now(), make(chan error, 1)}
 		c.checks[partition] = check
 		c.group.Go(func() { check.result <- c.readSources(ctx, filters) })
+		// A poll now would race with that goroutine, and the round would depend on the order of threads.
+		return false, nil
 	}
 	select {
 	case err := <-check.result:
@@ -54,10 +58,24 @@ func (c *sourceChecker) readSources(ctx context.Context, filters []api.Filter) e
 
 // readOldestEvents reads the events of filter that retention deletes first.
 func (c *sourceChecker) readOldestEvents(ctx context.Context, filter api.Filter) error {
-	realm, _ := api.SplitStream(filter.StreamPrefix)
-	_, replayErr := c.store.ReadEvents(ctx, api.ReadEventsRequest{Realm: realm, Filter: filter, Limit: 1, Stale: true})
-	if replayErr == nil {
+	realm, name := api.SplitStream(filter.StreamPrefix)
+	request := api.ReadEventsRequest{Filter: filter, Limit: 1, Stale: true}
+	if !filter.HasRealmPatterns() {
+		request.Realm = realm
+	}
+	// No earlier run has read a realm that is unknown here either.
+	if _, err := c.store.ReadEvents(ctx, request); err == nil || api.CodeOf(err) == api.CodeUnknownRealm {
 		return nil
+	}
+	if request.Realm == "" {
+		status, err := api.ReadStatus(ctx, c.store, api.StatusRequest{Health: api.HealthOmitted})
+		var filters []api.Filter
+		for _, origin := range append(model.NewTopology(status).Mirrored, status.Realm) {
+			if filter.SelectsRealm(origin) {
+				filters = append(filters, api.Filter{StreamPrefix: origin + "/" + name, Since: filter.Since})
+			}
+		}
+		return cmp.Or(err, c.readSources(ctx, filters))
 	}
 	// The replay starts in a deleted range, which need not have an event of these streams.
 	for request := (api.ListStreamsRequest{Prefix: filter.StreamPrefix, Stale: true}); ; {

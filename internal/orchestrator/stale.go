@@ -1,53 +1,105 @@
 package orchestrator
 
 import (
+	"math"
 	"slices"
+	"sync"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 	"github.com/kolvana/realmlog/internal/orchestrator/partition"
+	"github.com/kolvana/realmlog/internal/orchestrator/scheduler"
 )
 
-// readHeadWithStaleness is model.Reader.ReadPartition with the state api.PartitionStale, which the scheduler treats as built.
-func (q *query) readHeadWithStaleness(name string) (model.PartitionHead, error) {
-	head, err := q.reader.ReadPartition(name)
-	if err != nil || head.State != api.PartitionBuilt {
-		return head, err
+// evaluatePartition returns the result of the model.Evaluator at the end of this node's log.
+func (q *query) evaluatePartition(name string) (model.Status, error) {
+	evaluator, err := q.loadEvaluator(partition.Realm(name))
+	if err != nil {
+		return model.Status{}, err
 	}
-	jobs, err := q.listLatestJobs(partition.Realm(name))
-	job, _ := jobs.FindJob(name)
-	if job == nil || job.Info.CodeVersion == "" && len(job.Info.Sources)+len(job.Info.OptionalInputs) == 0 {
-		return head, err
-	}
-	reason, err := q.reader.ReadStaleReason(api.Instance{Partition: name, RunID: head.RunID})
-	if reason == "" && job.Info.CodeVersion != "" && job.Info.CodeVersion != head.CodeVersion {
-		reason = model.DescribeOtherVersion(head.CodeVersion, &job.Info)
-	}
-	if reason != "" {
-		head.State, head.Message = api.PartitionStale, reason
-	}
-	return head, err
+	return evaluator.EvaluatePartition(name)
 }
 
-// listLatestJobs returns the jobs that realm runs. Those that the local realm publishes
-// have their current definitions, which a site that is cut off has yet to import.
-func (q *query) listLatestJobs(realm string) (jobs model.JobSet, err error) {
-	if cached, found := q.latestJobs[realm]; found {
+// evaluateWithSources is evaluatePartition for an answer about the partition, which reflects each source event at once.
+func (q *query) evaluateWithSources(name string) (model.Status, error) {
+	if q.sourceTail == nil {
+		// It is created first, so the marks that are read later cover all that precedes it.
+		q.facts = nil
+		environment := scheduler.Environment{
+			ReadEvents: func(request api.ReadEventsRequest) (api.EventPage, error) {
+				return q.config.Store.ReadEvents(q.ctx, request)
+			},
+			ReadTopology:        func() (model.Topology, error) { return q.readStaleTopology(q.ctx) },
+			ListAbandonedRanges: q.config.ListAbandonedRanges,
+		}
+		if err := q.withState(q.config.Realm, func(state *model.State) { q.sourceTail = scheduler.NewSourceTail(state, environment) }); err != nil {
+			return model.Status{}, err
+		}
+	}
+	return q.evaluatePartition(name)
+}
+
+// loadEvaluator returns the evaluator for the partitions of owner. It knows the jobs of that realm and of the local one.
+func (q *query) loadEvaluator(owner string) (*model.Evaluator, error) {
+	if cached := q.evaluators[owner]; cached != nil {
 		return cached, nil
 	}
+	if q.facts == nil {
+		if err := q.withState(q.config.Realm, func(state *model.State) { q.facts = new(state.NewFacts()) }); err != nil {
+			return nil, err
+		}
+	}
+	facts := *q.facts
+	facts.LacksOutput = q.config.LacksOutput
+	facts.ReadUndoneRetirements = sync.OnceValues(q.readUndoneRetirements)
+	facts.FindImport = func(stream string) (cursor model.ImportCursor, err error) {
+		err = q.withState(q.config.Realm, func(state *model.State) { cursor = state.Imports[stream] })
+		return cursor, err
+	}
+	if q.sourceTail != nil {
+		facts.FindLateEvent = q.sourceTail.FindLateEvent
+	}
+	if owner != q.config.Realm {
+		jobs, err := q.listLatestJobs(owner)
+		if err != nil {
+			return nil, err
+		}
+		findLocalJob := facts.FindJob
+		facts.FindJob = func(name string) (*model.Job, map[string]string) {
+			if partition.Realm(name) == owner {
+				return jobs.FindJob(name)
+			}
+			return findLocalJob(name)
+		}
+	}
+	q.evaluators[owner] = model.NewEvaluator(facts, q.reader, math.MaxInt)
+	return q.evaluators[owner], nil
+}
+
+func (q *query) readUndoneRetirements() (model.Retirements, error) {
+	retirements, err := q.reader.ReadRetirements(q.config.Realm)
+	if len(retirements) == 0 {
+		return nil, err
+	}
+	topology, err := q.readTopology()
+	return retirements.SelectUndone(topology), err
+}
+
+// listLatestJobs returns the jobs that another realm runs. Those that the local realm publishes
+// have their current definitions, which a site that is cut off has yet to import.
+func (q *query) listLatestJobs(realm string) (jobs model.JobSet, err error) {
 	err = q.withState(realm, func(state *model.State) { jobs = slices.Clone(state.ActiveJobs()) })
-	if err == nil && realm != q.config.Realm {
+	if err == nil {
 		err = q.withState(q.config.Realm, func(state *model.State) {
 			for index, job := range jobs {
-				if published := state.Jobs[job.Info.Name]; published != nil && job.Info.Realm == state.Realm {
+				if published := state.FindPublishedJob(job.Info.Name, realm); published != nil && job.Info.Realm == state.Realm {
 					jobs[index] = published
 				}
 			}
 		})
 	}
-	if err != nil && !model.IsNotExported(err) {
-		return nil, err
+	if model.IsUnreadable(err) {
+		err = nil
 	}
-	q.latestJobs[realm] = jobs
-	return jobs, nil
+	return jobs, err
 }

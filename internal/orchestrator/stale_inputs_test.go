@@ -152,6 +152,7 @@ func TestWantUsesAStaleInstanceOnlyIfItsSourcesAreUnreadableAfterIt(t *testing.T
 		for range 2 {
 			want := site.build(stale.Partition)
 			require.Equal(t, stale.RunID, want.RunID)
+			require.True(t, want.Stale)
 			require.Less(t, want.EndedAt.Sub(want.CreatedAt), 2*time.Second)
 		}
 		store.isCutOff.Store(false)
@@ -179,7 +180,7 @@ func TestStalePartitionIsRebuiltAfterItsJobIsRenamed(t *testing.T) {
 
 func TestDiscoveredInputsOfEarlierInstancesDoNotFailARebuild(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
-		const windowSize = api.MaxRunInputs/2 + 1
+		const windowSize = api.MaxDiscoveredInputs/2 + 1
 		site.applyJobs(newJob("part/{n}"), newJob("latest"))
 		site.startWorker("w", 500)
 		setWindow := func(start int) {

@@ -11,13 +11,13 @@ import (
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
 
-func TestReasonOfAClientIsQuotedIfItResemblesOneOfTheScheduler(t *testing.T) {
+func TestReasonOfAClientIsQuotedForOtherRealms(t *testing.T) {
 	const earlyReason = "its tick fired while the realm clock was ahead"
 	for reason, expected := range map[string]string{
 		"stale partitions were read": `"stale partitions were read"`,
 		model.LostReason:             `"` + model.LostReason + `"`,
 		earlyReason:                  `"` + earlyReason + `"`,
-		"wrong prices":               "wrong prices",
+		"wrong prices":               `"wrong prices"`,
 	} {
 		t.Run(reason, func(t *testing.T) {
 			runWithHeadquarters(t, func(t *testing.T, hq, site *testRealm, _ *atomic.Bool) {

@@ -14,6 +14,9 @@ import (
 // CreateTaint implements api.Builds.
 func (o *Orchestrator) CreateTaint(ctx context.Context, request api.CreateTaintRequest) (api.Taint, error) {
 	q, owner := o.newQuery(ctx), partition.Realm(request.Partition)
+	if hasRealmPattern(request.Partition) {
+		return q.createTaintOperation(request)
+	}
 	partitions, zoneErr := q.resolveZone(request.Partition)
 	created := model.TaintCreated{Partition: partitions, Reason: request.Reason, NoRebuild: request.NoRebuild}
 	roots, rangeErr := created.ParseRoots()
@@ -65,51 +68,6 @@ func (q *query) previewCascade(realm string, roots partition.Range, rebuilds boo
 		err = q.visitConsumers(realm, frontier[0], visit)
 	}
 	return names, err
-}
-
-// readOwnerEnd returns the stream in which the owner of a taint or backfill records it, and its last event if it has been delivered.
-// The owner need not be mirrored. The error has api.CodeEventIDConflict for a model.Location.Conflict.
-func (q *query) readOwnerEnd(request model.Request) (stream string, last api.Event, isDelivered bool, err error) {
-	location, err := q.reader.LocateRequest(request)
-	switch {
-	case isAbsent(err):
-		err = nil
-	case location.Conflict != "":
-		err = api.Errorf(api.CodeEventIDConflict, "%s", location.Conflict)
-	case err == nil && location.IsDelivered:
-		last, isDelivered, err = q.reader.ReadEvent(location.Stream, api.StreamEnd)
-	case err == nil && location.IsLost:
-		last, isDelivered, err = q.readEndPastLostPrefix(request, location.Stream)
-	}
-	return location.Stream, last, isDelivered, err
-}
-
-// readEndPastLostPrefix returns the last event of ownerStream, whose first one may be in the lost prefix of a mirror.
-// Without a later event, request counts as not delivered, unless it is a taint that the local realm has seen end, or a backfill that its owner has imported.
-func (q *query) readEndPastLostPrefix(request model.Request, ownerStream string) (last api.Event, isDelivered bool, err error) {
-	var hasEnded bool
-	if request.Kind == model.KindTaint && request.Origin == q.config.Realm {
-		if err := q.withState(request.Origin, func(state *model.State) { hasEnded = state.OutgoingTaints[request.ID] == nil }); err != nil {
-			return last, false, err
-		}
-	}
-	last, isDelivered, err = q.reader.ReadEvent(ownerStream, api.StreamEnd)
-	isImported := hasEnded
-	if model.IsLost(err) && request.Kind == model.KindBackfill {
-		var inboxErr error
-		if isImported, inboxErr = q.reader.HasImported(request); inboxErr != nil {
-			return last, false, inboxErr
-		}
-	}
-	if !isImported {
-		err = model.IgnoreLost(err)
-	}
-	return last, isDelivered, err
-}
-
-// describeLostState returns the Message of a listed taint or backfill that has no state because of err, for which model.IsLost is true.
-func describeLostState(err error) string {
-	return model.FormatMessage("its state is unknown: %s", api.AsError(err, api.CodeUnavailable).Message)
 }
 
 func newTaintRequest(taint api.Taint) model.Request {
@@ -173,7 +131,10 @@ func (q *query) getTaint(request api.GetRequest) (api.Taint, error) {
 	err = q.reader.VisitEvents(ownerStream, 1, func(event api.Event) (bool, error) {
 		if step, err := model.Decode[model.TaintAdvanced](event); err == nil && event.Type == model.TypeTaintAdvanced {
 			for _, instance := range step.Instances {
-				taint.Partitions = append(taint.Partitions, instance.Partition)
+				// The earlier instances of a partition follow its last one.
+				if count := len(taint.Partitions); count == 0 || taint.Partitions[count-1] != instance.Partition {
+					taint.Partitions = append(taint.Partitions, instance.Partition)
+				}
 			}
 		}
 		return len(taint.Partitions) <= api.MaxListedTaintPartitions, nil
@@ -200,6 +161,11 @@ func (q *query) awaitLocalCascade(origin string, taint api.Taint) error {
 	}); err != nil {
 		return err
 	}
+	return q.awaitTaints(openIDs)
+}
+
+// awaitTaints blocks until the local realm has applied its taints with openIDs.
+func (q *query) awaitTaints(openIDs []string) error {
 	return q.fold.awaitState(q.ctx, func(state *model.State) bool {
 		return !slices.ContainsFunc(openIDs, func(id string) bool { return state.Taints[id] != nil })
 	})
@@ -207,7 +173,11 @@ func (q *query) awaitLocalCascade(origin string, taint api.Taint) error {
 
 // GetTaint implements api.Builds.
 func (o *Orchestrator) GetTaint(ctx context.Context, request api.GetRequest) (api.Taint, error) {
-	return o.newQuery(ctx).getTaint(request)
+	q := o.newQuery(ctx)
+	if taintOperations.isOperation(q, request.ID) {
+		return taintOperations.getItem(q, request)
+	}
+	return q.getTaint(request)
 }
 
 // ListTaints implements api.Builds.

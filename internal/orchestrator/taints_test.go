@@ -178,7 +178,7 @@ func TestTaintThatCannotBeAppliedBlocksLaterTaintsUntilItsStreamIsSealed(t *test
 func TestTaintStepsWithTheLongestNamesAndReasonFitInAnAppend(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
 		const builtCount = 30
-		inputs := make([]string, api.MaxRunInputs)
+		inputs := make([]string, api.MaxDiscoveredInputs)
 		prefix := "site/a/" + strings.Repeat("x", api.MaxPartitionPathBytes-len("a/0000"))
 		for index := range inputs {
 			inputs[index] = fmt.Sprintf("%s%04d", prefix, index)

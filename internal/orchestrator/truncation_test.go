@@ -58,7 +58,11 @@ func TestTruncatedPartitionsOfATaintAreMarked(t *testing.T) {
 		_, err := site.store.Append(t.Context(), batch.Appends()...)
 		require.NoError(t, err)
 		const stepCount = 2
-		data := model.Encode(model.TaintAdvanced{Instances: make([]api.Instance, api.MaxListedTaintPartitions/stepCount)})
+		instances := make([]api.Instance, api.MaxListedTaintPartitions/stepCount)
+		for index := range instances {
+			instances[index].Partition = fmt.Sprint(index)
+		}
+		data := model.Encode(model.TaintAdvanced{Instances: instances})
 		for index := range stepCount + 1 {
 			_, err = site.store.Append(t.Context(), api.StreamAppend{
 				Stream: model.KindTaint.Stream("site", "t"), ExpectedVersion: api.StreamExists,

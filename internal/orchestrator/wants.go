@@ -3,6 +3,7 @@ package orchestrator
 import (
 	"cmp"
 	"context"
+	"strings"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
@@ -23,7 +24,11 @@ func (o *Orchestrator) CreateWant(ctx context.Context, request api.CreateWantReq
 		err = api.Errorf(api.CodeInvalidArgument, "ttl %s is negative", request.TTL)
 	}
 	q := o.newQuery(ctx)
-	err = cmp.Or(err, partition.Validate(request.Partition), jobspec.ValidatePriority(request.Priority))
+	err = cmp.Or(err, jobspec.ValidatePriority(request.Priority))
+	if err == nil && hasRealmPattern(request.Partition) {
+		return wantOperations.createItem(q, id, model.OperationParameters{Kind: model.KindWant, Partition: request.Partition, Priority: request.Priority, TTL: request.TTL})
+	}
+	err = cmp.Or(err, partition.Validate(request.Partition))
 	if err == nil {
 		err = q.admitRequest(model.KindWant, id, request.Partition)
 	}
@@ -62,10 +67,14 @@ func describeWant(q *query, realm, id string) (api.Want, string, error) {
 	case last.Seal:
 		outcome, _ := model.DecodeWantOutcome(last)
 		want.State, want.RunID, want.Message, want.EndedAt = outcome.State, outcome.RunID, outcome.Message, last.Time
+		want.Stale, want.Unconfirmed = outcome.Stale, outcome.Unconfirmed
 		return want, "", nil
 	case partition.Realm(want.Partition) != realm:
 		want.CancelRequested = last.Type == model.TypeWantCancelRequested
 		err = q.addOwnerProgress(&want)
+		if err == nil && want.State.IsTerminal() && q.isOutcomeEarly() {
+			return want, "", nil
+		}
 	default:
 		err = q.addProgress(&want, created.Position)
 	}
@@ -75,10 +84,14 @@ func describeWant(q *query, realm, id string) (api.Want, string, error) {
 // addOwnerProgress copies the state of the want that the partition's realm has imported.
 func (q *query) addOwnerProgress(want *api.Want) error {
 	var imported api.Want
-	location, err := q.reader.LocateRequest(model.Request{Kind: model.KindWant, Origin: want.Realm, ID: want.ID, Partitions: want.Partition, Time: want.CreatedAt})
+	early := q.readAheadFor(partition.Realm(want.Partition))
+	location, err := early.reader.LocateRequest(model.Request{Kind: model.KindWant, Origin: want.Realm, ID: want.ID, Partitions: want.Partition, Time: want.CreatedAt})
 	isDelivered := location.IsDelivered && location.Conflict == ""
 	if err == nil && isDelivered {
-		imported, _, err = describeWant(q, partition.Realm(want.Partition), location.ID)
+		imported, _, err = describeWant(early, partition.Realm(want.Partition), location.ID)
+	}
+	if err == nil && location.Conflict == "" {
+		q.ownerStream = location.Stream
 	}
 	if model.IsLost(err) {
 		return nil // The jobs and workers of the owner are unknown, but its answer will end the want.
@@ -88,13 +101,17 @@ func (q *query) addOwnerProgress(want *api.Want) error {
 		return nil
 	}
 	want.State, want.RunID, want.Message, want.EndedAt = imported.State, imported.RunID, imported.Message, imported.EndedAt
+	want.Stale, want.Unconfirmed = imported.Stale, imported.Unconfirmed
+	if err == nil {
+		err = q.holdBackResult(want)
+	}
 	want.PendingDelivery = want.CancelRequested && !want.State.IsTerminal()
 	return err
 }
 
 // addProgress derives the state of an open want, which was created at position, from its partition.
 func (q *query) addProgress(want *api.Want, position api.Position) error {
-	diagnosis, err := q.diagnosePartition(want.Partition)
+	diagnosis, err := q.diagnosePartition(want.Partition, q.readCachedHead, false)
 	switch head := diagnosis.Head; {
 	case head.State == api.PartitionBuilding || (head.State == api.PartitionBuilt || head.EndsWants && !diagnosis.awaitsRun) && head.Position > position:
 		// The want's outcome is recorded after the end of its last run.
@@ -110,7 +127,11 @@ func (q *query) addProgress(want *api.Want, position api.Position) error {
 
 // GetWant implements api.Builds.
 func (o *Orchestrator) GetWant(ctx context.Context, request api.GetRequest) (api.Want, error) {
-	return getItem(o.newQuery(ctx), describeWant, request)
+	q := o.newQuery(ctx)
+	if wantOperations.isOperation(q, request.ID) {
+		return wantOperations.getItem(q, request)
+	}
+	return getItem(q, describeWant, request)
 }
 
 // CancelWant implements api.Builds.
@@ -120,6 +141,9 @@ func (o *Orchestrator) CancelWant(ctx context.Context, request api.CancelRequest
 		return api.Want{}, err
 	}
 	q := o.newQuery(ctx)
+	if wantOperations.isOperation(q, id) {
+		return wantOperations.cancelItem(q, id, request.Reason)
+	}
 	want, _, err := describeWant(q, o.config.Realm, id)
 	if err != nil || want.State.IsTerminal() || want.CancelRequested {
 		return want, err
@@ -138,12 +162,20 @@ func (o *Orchestrator) ListWants(ctx context.Context, request api.BuildListReque
 	endType := model.WantEndTypes[api.WantState(request.State)]
 	scan := q.scanByEventType(model.KindWant, cmp.Or(endType, model.TypeWantCreated))
 	if request.State != "" && endType == "" {
-		scan = q.scanOpenItems(model.KindWant, model.TypeWantCreated, func(state *model.State) []model.Header { return listHeaders(state.Wants) })
+		scan = q.scanOpenItems(model.KindWant, model.TypeWantCreated, func(state *model.State) []model.Header {
+			var headers []model.Header
+			for _, want := range state.Wants {
+				if strings.HasPrefix(want.Partition, request.PartitionPrefix) {
+					headers = append(headers, want.Header)
+				}
+			}
+			return headers
+		})
 	}
 	list.Wants, list.Next, err = listing[api.Want]{
 		kind: model.KindWant, hasPartition: true, describe: describeWant,
 		states:  formatStates(api.StateActive, api.WantPending, api.WantWaiting, api.WantRunning, api.WantSatisfied, api.WantFailed, api.WantCanceled, api.WantExpired),
-		sources: []string{model.SourceUser, model.SourceSchedule, model.SourceBackfill, model.SourceInput, model.SourceTaint, model.SourceRemote, model.SourceResume, model.SourceOptional},
+		sources: []string{model.SourceUser, model.SourceSchedule, model.SourceBackfill, model.SourceInput, model.SourceTaint, model.SourceStale, model.SourceRemote, model.SourceResume, model.SourceOptional, model.SourceConfirmation},
 		scan:    scan,
 		readFields: func(want api.Want) listFields {
 			return listFields{state: string(want.State), isActive: !want.State.IsTerminal(), source: want.Source, partition: want.Partition}

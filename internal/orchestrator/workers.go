@@ -6,11 +6,14 @@ import (
 	"maps"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
 
 func describeWorker(q *query, realm, name string) (worker api.Worker, _ string, err error) {
+	isPending, refusal, err := q.readLastCommand(realm, model.KindWorker, name)
+	if err != nil {
+		return worker, "", err
+	}
 	err = q.withState(realm, func(state *model.State) {
 		stored := state.Workers[name]
 		if stored == nil {
@@ -18,7 +21,7 @@ func describeWorker(q *query, realm, name string) (worker api.Worker, _ string, 
 		}
 		worker = api.Worker{
 			Name: name, Realm: realm, Slots: stored.Slots, Labels: stored.Labels, RegisteredAt: stored.RegisteredAt,
-			QuarantineReason: stored.PublishedQuarantine,
+			QuarantineReason: stored.PublishedQuarantine, PendingDelivery: isPending, Refusal: refusal,
 		}
 		if realm == q.config.Realm {
 			worker.LiveRunCount, worker.QuarantineReason = new(state.CountLiveRuns(name)), stored.DescribeQuarantine()
@@ -62,37 +65,26 @@ func (o *Orchestrator) ListWorkers(ctx context.Context, request api.BuildListReq
 // DrainWorker implements api.Builds.
 func (o *Orchestrator) DrainWorker(ctx context.Context, request api.DrainWorkerRequest) (api.Worker, error) {
 	q := o.newQuery(ctx)
-	name, err := o.resolveLocalReference(model.KindWorker, request.Name)
-	if err == nil {
-		_, _, err = describeWorker(q, o.config.Realm, name)
+	realm, name := o.splitReference(request.Name)
+	_, _, err := describeWorker(q, realm, name)
+	if err != nil {
+		return api.Worker{}, err
+	}
+	eventType, action := model.TypeWorkerDrained, model.ActionDrainWorker
+	if request.Resume {
+		eventType, action = model.TypeWorkerResumed, model.ActionResumeWorker
+	}
+	if stream := model.KindWorker.Stream(realm, name); realm == o.config.Realm {
+		err = q.appendAfterLast(stream, func(batch *model.Batch, last api.Event) { batch.Add(stream, last.Version, eventType, model.Empty{}) })
+	} else {
+		err = q.sendCommand(realm, model.KindWorker, model.Command{Action: action, Name: name})
 	}
 	if err != nil {
 		return api.Worker{}, err
 	}
-	eventType := model.TypeWorkerDrained
-	if request.Resume {
-		eventType = model.TypeWorkerResumed
-	}
-	if err := q.appendWorkerEvent(name, eventType); err != nil {
-		return api.Worker{}, err
-	}
-	return readBack(q, describeWorker, name)
-}
-
-// appendWorkerEvent appends conditionally, so that an attempt with an unknown outcome cannot commit after a later request.
-func (q *query) appendWorkerEvent(name, eventType string) error {
-	stream := model.KindWorker.Stream(q.config.Realm, name)
-	for {
-		last, _, err := q.reader.ReadEvent(stream, api.StreamEnd)
-		if err != nil {
-			return err
-		}
-		batch := model.NewBatch(q.config.Realm, model.GenerateNonce())
-		batch.Add(stream, last.Version, eventType, model.Empty{})
-		if err := q.appendBatch(batch); api.CodeOf(err) != api.CodeWrongExpectedVersion {
-			return err
-		}
-	}
+	delete(q.remoteStates, realm)
+	worker, _, err := describeWorker(q, realm, name)
+	return worker, describeReadBackError(name, err)
 }
 
 // renewalsPerLease lets two renewals of a worker fail.
@@ -110,10 +102,6 @@ func (o *Orchestrator) RenewWorker(ctx context.Context, request api.RenewWorkerR
 		return renewal, err
 	}
 	q := o.newQuery(ctx)
-	versions, err := q.readFormatVersions()
-	if versions[o.config.Realm] < int(format.V2) {
-		return renewal, err
-	}
 	batch := model.NewBatch(o.config.Realm, api.NewID())
 	batch.Add(model.KindPresence.Stream(o.config.Realm, request.Name), api.AnyVersion, model.TypeWorkerRenewed, model.Empty{})
 	return renewal, q.appendBatch(batch)

@@ -41,6 +41,10 @@ func EncodeAppend(buffer Encoded, appends []api.StreamAppend) (Encoded, error) {
 		source := &appends[partIndex]
 		part.Stream, part.ExpectedHistory = source.Stream, uint64(source.ExpectedHistory)
 		part.Expectation, part.ExpectedVersion = toExpectation(source.ExpectedVersion)
+		part.OnDuplicate = pb.OnDuplicate_ON_DUPLICATE_UNSPECIFIED
+		if source.SkipDuplicates {
+			part.OnDuplicate = pb.OnDuplicate_ON_DUPLICATE_SKIP
+		}
 		part.Events = resizeMessages(part.Events, len(source.Events))
 		for index, message := range part.Events {
 			event := &source.Events[index]
@@ -84,11 +88,18 @@ func FromAppendRequest(request *pb.AppendRequest, scratch []api.StreamAppend) ([
 		if err != nil {
 			return nil, err
 		}
+		skipsDuplicates := part.OnDuplicate == pb.OnDuplicate_ON_DUPLICATE_SKIP
+		if !skipsDuplicates && part.OnDuplicate != pb.OnDuplicate_ON_DUPLICATE_UNSPECIFIED {
+			return nil, api.Errorf(api.CodeInvalidArgument, "on_duplicate %v is invalid for stream %.255q", part.OnDuplicate, part.Stream)
+		}
 		events := slices.Grow(appends[index].Events[:0], len(part.Events))
 		for _, event := range part.Events {
 			events = append(events, api.NewEvent{ID: event.Id, Type: event.Type, Data: event.Data, Metadata: event.Metadata, Binary: event.Binary, Seal: event.Seal})
 		}
-		appends[index] = api.StreamAppend{Stream: part.Stream, ExpectedVersion: expectedVersion, ExpectedHistory: api.HistoryID(part.ExpectedHistory), Events: events}
+		appends[index] = api.StreamAppend{
+			Stream: part.Stream, ExpectedVersion: expectedVersion, ExpectedHistory: api.HistoryID(part.ExpectedHistory),
+			SkipDuplicates: skipsDuplicates, Events: events,
+		}
 	}
 	return appends, nil
 }
@@ -100,6 +111,11 @@ func ToAppendResults(results []api.AppendResult, scratch []*pb.AppendResult) []*
 		result := &results[index]
 		message.FirstVersion, message.LastVersion = int64(result.FirstVersion), int64(result.LastVersion)
 		message.Position, message.History, message.Duplicate = uint64(result.Position), uint64(result.History), result.Duplicate
+		message.Events = resizeMessages[pb.EventResult](nil, len(result.Events))
+		for eventIndex, item := range message.Events {
+			item.Version = int64(result.Events[eventIndex].Version)
+			item.Duplicate = result.Events[eventIndex].Duplicate
+		}
 	}
 	return messages
 }
@@ -131,6 +147,9 @@ func FromOutcome(outcome *pb.AppendOutcome) ([]api.AppendResult, error) {
 		results[index] = api.AppendResult{
 			FirstVersion: api.Version(message.FirstVersion), LastVersion: api.Version(message.LastVersion),
 			Position: api.Position(message.Position), History: api.HistoryID(message.History), Duplicate: message.Duplicate,
+		}
+		for _, item := range message.Events {
+			results[index].Events = append(results[index].Events, api.EventResult{Version: api.Version(item.Version), Duplicate: item.Duplicate})
 		}
 	}
 	return results, nil

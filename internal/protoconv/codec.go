@@ -89,6 +89,8 @@ func (c Codec) Unmarshal(data mem.BufferSlice, message any) error {
 		if err := checkNestedCount(joinBuffers(data), jobsPath); err != nil {
 			return err
 		}
+	case *pb.FetchGroupRequest:
+		return decodeBounded(joinBuffers(data), furtherRangesPath, message)
 	case BoundedMessage:
 		if err := checkNestedCount(joinBuffers(data), message.Path); err != nil {
 			return err

@@ -22,6 +22,7 @@ var statusCodes = map[api.Code]codes.Code{
 	api.CodeEventIDConflict:      codes.AlreadyExists,
 	api.CodeEventIDExpired:       codes.FailedPrecondition,
 	api.CodeEventsDeleted:        codes.OutOfRange,
+	api.CodeEventsLost:           codes.DataLoss,
 	api.CodeStreamSealed:         codes.FailedPrecondition,
 	api.CodeFailedPrecondition:   codes.FailedPrecondition,
 	api.CodeOverloaded:           codes.ResourceExhausted,
@@ -67,9 +68,13 @@ func ToError(err *api.Error) *pb.Error {
 		Stream:         strings.ToValidUTF8(err.Stream, "\uFFFD"),
 		CurrentVersion: (*int64)(err.CurrentVersion),
 		History:        uint64(err.History),
+		RewoundToken:   string(err.RewoundToken),
 	}
 	if err.Lost != nil {
 		message.Lost = ToMessage(*err.Lost, &pb.LostRange{})
+	}
+	if err.Gap != nil {
+		message.Gap = ToMessage(*err.Gap, &pb.Gap{})
 	}
 	return message
 }
@@ -79,9 +84,13 @@ func FromError(message *pb.Error) *api.Error {
 	converted := &api.Error{
 		Code: api.Code(message.Code), Message: message.Message,
 		Stream: message.Stream, CurrentVersion: (*api.Version)(message.CurrentVersion), History: api.HistoryID(message.History),
+		RewoundToken: api.Token(message.RewoundToken),
 	}
 	if message.Lost != nil {
 		converted.Lost = new(FromMessage[api.LostRange](message.Lost))
+	}
+	if message.Gap != nil {
+		converted.Gap = new(FromMessage[api.Gap](message.Gap))
 	}
 	return converted
 }

@@ -23,6 +23,9 @@ var nestingPath = []protowire.Number{1, 1, 4}
 // jobsPath has the field number of ApplyJobsRequest.jobs.
 var jobsPath = []protowire.Number{1}
 
+// furtherRangesPath is FetchGroupRequest.further.
+var furtherRangesPath = []protowire.Number{6}
+
 // checkNestedCount refuses data with more than MaxNestedMessages along the field numbers of path.
 func checkNestedCount(data Encoded, path []protowire.Number) error {
 	if len(data) > 2*MaxNestedMessages {

@@ -13,7 +13,6 @@ import (
 	pb "github.com/kolvana/realmlog/api/realmlogv1"
 	"github.com/kolvana/realmlog/internal/base/bufferpool"
 	"github.com/kolvana/realmlog/internal/event"
-	"github.com/kolvana/realmlog/internal/log/history"
 )
 
 // ToReadStreamRequest converts request.
@@ -21,7 +20,7 @@ func ToReadStreamRequest(request api.ReadStreamRequest) *pb.ReadStreamRequest {
 	return &pb.ReadStreamRequest{
 		Stream: request.Stream, FromVersion: new(int64(request.ResolveFrom())), Backward: request.Backward,
 		Limit: int64(request.Limit), Stale: request.Stale, Wait: request.Wait, MinPosition: uint64(request.MinPosition),
-		History: uint64(request.History), FoundingId: toFoundingID(request.History),
+		History: uint64(request.History),
 	}
 }
 
@@ -30,7 +29,7 @@ func FromReadStreamRequest(message *pb.ReadStreamRequest) api.ReadStreamRequest 
 	return api.ReadStreamRequest{
 		Stream: message.Stream, From: (*api.Version)(message.FromVersion), Backward: message.Backward,
 		Limit: int(message.Limit), Stale: message.Stale, Wait: message.Wait, MinPosition: api.Position(message.MinPosition),
-		History: fromHistory(message.History, message.GetFoundingId()),
+		History: api.HistoryID(message.History),
 	}
 }
 
@@ -39,10 +38,10 @@ func ToReadEventsRequest(request api.ReadEventsRequest) *pb.ReadEventsRequest {
 	message := &pb.ReadEventsRequest{
 		Realm: request.Realm, After: uint64(request.After), Backward: request.Backward,
 		Limit: int64(request.Limit), Stale: request.Stale, Wait: request.Wait, MinPosition: uint64(request.MinPosition),
-		History: uint64(request.History), FoundingId: toFoundingID(request.History), Token: string(request.Token),
+		History: uint64(request.History), Token: string(request.Token), Priority: request.Priority, TokenFormat: string(request.TokenFormat),
 		StreamPrefix: request.Filter.LiteralPrefix(), Origins: request.Filter.Origins, Types: request.Filter.Types,
 		SinceUnixMicros: toTimeBound(request.Filter.Since), UntilUnixMicros: toTimeBound(request.Filter.Until),
-		RequiredPrefixes: request.Filter.RequiredPrefixes,
+		RequiredPrefixes: request.Filter.RequiredPrefixes, Strict: request.Filter.Strict,
 	}
 	if message.StreamPrefix != request.Filter.StreamPrefix {
 		message.StreamPattern = request.Filter.StreamPrefix
@@ -55,10 +54,11 @@ func FromReadEventsRequest(message *pb.ReadEventsRequest) api.ReadEventsRequest 
 	return api.ReadEventsRequest{
 		Realm: message.Realm, After: api.Cursor(message.After), Backward: message.Backward,
 		Limit: int(message.Limit), Stale: message.Stale, Wait: message.Wait, MinPosition: api.Position(message.MinPosition),
-		History: fromHistory(message.History, message.GetFoundingId()), Token: api.Token(message.Token),
+		History: api.HistoryID(message.History), Token: api.Token(message.Token), Priority: message.Priority, TokenFormat: api.TokenFormat(message.TokenFormat),
 		Filter: api.Filter{
 			StreamPrefix: cmp.Or(message.StreamPattern, message.StreamPrefix), Origins: message.Origins, Types: message.Types,
-			Since: fromTimeBound(message.SinceUnixMicros), Until: fromTimeBound(message.UntilUnixMicros), RequiredPrefixes: message.RequiredPrefixes,
+			Since: fromTimeBound(message.SinceUnixMicros), Until: fromTimeBound(message.UntilUnixMicros),
+			RequiredPrefixes: message.RequiredPrefixes, Strict: message.Strict,
 		},
 	}
 }
@@ -98,7 +98,7 @@ func FromStreamPage(message *pb.StreamPage) api.StreamPage {
 // EncodeEventPage returns page as an EventPage in wire format.
 func EncodeEventPage(page api.EventPage) event.Chunks {
 	return encodePage(page.Events, &pb.EventPage{
-		Cursor: uint64(page.Cursor), End: page.End, Token: string(page.Token),
+		Cursor: uint64(page.Cursor), End: page.End, Token: string(page.Token), UnverifiedOrigins: page.UnverifiedOrigins,
 		History: uint64(page.History), Mirror: toMirror(page.Mirror),
 	})
 }
@@ -107,29 +107,11 @@ func EncodeEventPage(page api.EventPage) event.Chunks {
 func FromEventPage(message *pb.EventPage) api.EventPage {
 	return api.EventPage{
 		Events: takeEvents(message.Events), Cursor: api.Cursor(message.Cursor), End: message.End,
+		UnverifiedOrigins: slices.Clone(message.UnverifiedOrigins),
 		// The copy keeps the next request from retaining the buffer of this page.
 		Token:   api.Token(strings.Clone(message.Token)),
 		History: api.HistoryID(message.History), Mirror: fromMirror(message.Mirror),
 	}
-}
-
-// toFoundingID returns what a node of format version 1 understands of id.
-func toFoundingID(id api.HistoryID) *string {
-	if id != api.CurrentHistory {
-		return nil
-	}
-	return new(id.String())
-}
-
-func fromHistory(id uint64, foundingID string) api.HistoryID {
-	return cmp.Or(api.HistoryID(id), history.ParseFoundingID(foundingID))
-}
-
-// AppendFoundingID adds id as founding_id to either kind of encoded page, for the clients that pass that field on.
-func AppendFoundingID(page event.Chunks, id api.HistoryID) {
-	const foundingIDField = 6
-	last := page[len(page)-1]
-	*last = protowire.AppendString(protowire.AppendTag(*last, foundingIDField, protowire.BytesType), id.String())
 }
 
 // encodePage relies on protobuf merging concatenated messages. The parameter summary has the fields other than events.

@@ -1,6 +1,8 @@
 package protoconv
 
 import (
+	"slices"
+
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/kolvana/realmlog/api"
@@ -38,6 +40,9 @@ func EncodePlan(plan replay.Plan) event.Chunks {
 		for _, start := range log.Lineage {
 			converted.Lineage = append(converted.Lineage, &pb.HistoryStart{History: uint64(start.ID), FirstPosition: uint64(start.First)})
 		}
+		for _, later := range log.LaterHolders {
+			converted.LaterHolders = append(converted.LaterHolders, &pb.PlannedHolders{FirstPosition: uint64(later.First), Nodes: later.Nodes})
+		}
 		message.Logs = append(message.Logs, converted)
 	}
 	var lastCursor api.Cursor
@@ -64,6 +69,9 @@ func FromPlan(message *pb.ReplayPlan) (replay.Plan, error) {
 		for _, start := range log.Lineage {
 			converted.Lineage = append(converted.Lineage, history.Start{ID: api.HistoryID(start.History), First: api.Position(start.FirstPosition)})
 		}
+		for _, later := range log.LaterHolders {
+			converted.LaterHolders = append(converted.LaterHolders, replay.Holders{First: api.Position(later.FirstPosition), Nodes: later.Nodes})
+		}
 		plan.Logs, nextPositions = append(plan.Logs, converted), append(nextPositions, api.Position(log.FirstPosition))
 	}
 	var lastCursor api.Cursor
@@ -80,17 +88,38 @@ func FromPlan(message *pb.ReplayPlan) (replay.Plan, error) {
 
 // ToFetchRequest converts request.
 func ToFetchRequest(request replay.FetchRequest) *pb.FetchGroupRequest {
-	return &pb.FetchGroupRequest{
-		Selection: ToReadEventsRequest(api.ReadEventsRequest{Realm: request.Log, Filter: request.Filter}), Encodings: convertStrings[string](request.Encodings),
+	first := toRange(&request)
+	message := &pb.FetchGroupRequest{
+		Selection: first.Selection, FirstPosition: first.FirstPosition, LastPosition: first.LastPosition, History: first.History,
+		Encodings: convertStrings[string](request.Encodings),
+	}
+	for index := range request.Further {
+		message.Further = append(message.Further, toRange(&request.Further[index]))
+	}
+	return message
+}
+
+func toRange(request *replay.FetchRequest) *pb.FurtherRange {
+	return &pb.FurtherRange{
+		Selection:     ToReadEventsRequest(api.ReadEventsRequest{Realm: request.Log, Filter: request.Filter}),
 		FirstPosition: uint64(request.First), LastPosition: uint64(request.Last), History: uint64(request.History),
 	}
 }
 
 // FromFetchRequest converts message.
 func FromFetchRequest(message *pb.FetchGroupRequest) replay.FetchRequest {
+	request := fromRange(&pb.FurtherRange{Selection: message.Selection, FirstPosition: message.FirstPosition, LastPosition: message.LastPosition, History: message.History})
+	request.Encodings, request.Further = convertStrings[replay.Encoding](message.Encodings), slices.Grow(request.Further, len(message.Further))
+	for _, further := range message.Further {
+		request.Further = append(request.Further, fromRange(further))
+	}
+	return request
+}
+
+func fromRange(message *pb.FurtherRange) replay.FetchRequest {
 	selection := fromOptionalRequest(message.Selection)
 	return replay.FetchRequest{
-		Log: selection.Realm, Filter: selection.Filter, Encodings: convertStrings[replay.Encoding](message.Encodings),
+		Log: selection.Realm, Filter: selection.Filter,
 		First: api.Position(message.FirstPosition), Last: api.Position(message.LastPosition), History: api.HistoryID(message.History),
 	}
 }
@@ -105,12 +134,20 @@ func convertStrings[To, From ~string](items []From) (converted []To) {
 // EncodeGroup returns group as a BlockGroup in wire format. It takes over group.Data, which must be from package bufferpool.
 func EncodeGroup(group replay.Group) event.Chunks {
 	const dataField = 3
-	chunks := encodePage(nil, &pb.BlockGroup{Encoding: string(group.Encoding), LastPosition: uint64(group.Last)})
+	message := &pb.BlockGroup{Encoding: string(group.Encoding), LastPosition: uint64(group.Last), History: uint64(group.History)}
+	for _, further := range group.Further {
+		message.Further = append(message.Further, &pb.BlockGroup{Encoding: string(further.Encoding), LastPosition: uint64(further.Last), History: uint64(further.History), Data: further.Data})
+	}
+	chunks := encodePage(nil, message)
 	*chunks[0] = protowire.AppendVarint(protowire.AppendTag(*chunks[0], dataField, protowire.BytesType), uint64(len(group.Data)))
 	return append(chunks, &group.Data)
 }
 
 // FromGroup converts message and takes its data.
 func FromGroup(message *pb.BlockGroup) replay.Group {
-	return replay.Group{Encoding: replay.Encoding(message.Encoding), Last: api.Position(message.LastPosition), Data: message.Data}
+	group := replay.Group{Encoding: replay.Encoding(message.Encoding), Last: api.Position(message.LastPosition), History: api.HistoryID(message.History), Data: message.Data}
+	for _, further := range message.Further {
+		group.Further = append(group.Further, FromGroup(further))
+	}
+	return group
 }

@@ -86,10 +86,18 @@ func requireRoundTrip[Value any, Message proto.Message](t *testing.T, encode fun
 }
 
 func TestEveryFieldOfReadsAndErrorsIsTransmitted(t *testing.T) {
-	requireRoundTrip(t, ToReadStreamRequest, FromReadStreamRequest)
+	requireRoundTrip(t, ToReadStreamRequest, func(message *pb.ReadStreamRequest) api.ReadStreamRequest {
+		request := FromReadStreamRequest(message)
+		require.False(t, request.OmitsPriority || request.ReadsEarlyResults, "only the node sets these fields")
+		request.OmitsPriority = true
+		request.ReadsEarlyResults = true
+		return request
+	})
 	requireRoundTrip(t, ToReadEventsRequest, func(message *pb.ReadEventsRequest) api.ReadEventsRequest {
 		request := FromReadEventsRequest(message)
 		request.ReuseBuffers = true // This field concerns only the client.
+		require.Nil(t, request.Filter.Grants, "only the node sets Grants")
+		request.Filter.Grants = newPopulated[api.ReadEventsRequest]().Filter.Grants
 		return request
 	})
 	requireRoundTrip(t, ToError, FromError)

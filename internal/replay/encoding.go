@@ -57,7 +57,10 @@ func (g Group) DecodeEvents() (events []api.Event, _ error) {
 func parseBlock(data []byte) (*unit, int, error) {
 	header, err := eventlog.ParseHeader(data)
 	positions := header.Range()
-	return &unit{first: positions.First, count: int(positions.Last + 1 - positions.First), decode: header.DecodeEvents}, header.Length, err
+	return &unit{
+		first: positions.First, count: int(positions.Last + 1 - positions.First),
+		isSealed: header.IsSealed, blockFraction: header.EstimateBlockFraction(), decode: header.DecodeEvents,
+	}, header.Length, err
 }
 
 func splitBlocks(data []byte) (units []*unit, _ error) {

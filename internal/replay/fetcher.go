@@ -2,100 +2,73 @@ package replay
 
 import (
 	"context"
-	"fmt"
-	"slices"
 	"sync/atomic"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/base/bincodec"
+	"github.com/kolvana/realmlog/internal/log/history"
 )
 
 const (
-	// targetGroupBytes is the size from which the length of a log's next fetch is derived.
-	targetGroupBytes = MaxGroupBytes / 2
-	// The first fetch of a log has initialFetchPositions. maxFetchPositions bounds a node's work for a selective filter.
-	initialFetchPositions = 8 << 10
-	maxFetchPositions     = 256 << 10
-	// maxConcurrentFetches fills a path of 300 MB/s and 25 ms.
-	maxConcurrentFetches = 16
-	// The fetches ahead of the sequencer start at initialQueuedFetches, so that a reader that stops early
-	// wastes little. maxQueuedFetches allows for interleaved logs, which need their next groups at about the same time.
-	initialQueuedFetches = 4
-	maxQueuedFetches     = 64
-	// maxOpenGroupBytes bounds the sum of the target sizes for the logs of one plan.
-	maxOpenGroupBytes = 32 << 20
+	// The window starts at targetBatchBytes, so that a reader that stops early wastes little, and doubles up to maxWindowBytes.
+	maxWindowBytes = 8 << 20
+	// maxWindowFetches bounds the delay of a window of fetches that need few bytes.
+	maxWindowFetches = 4096
+	// maxQueuedWindows wait for the sequencer, besides the one that it reads and the one that the fetcher offers.
+	maxQueuedWindows = 3
+	// minPrefetchEvents is the backlog after a plan from which the next plan is requested at once. A shorter one would make short plans.
+	minPrefetchEvents = 16 * minPlanEvents
 )
-
-// logState is what a replay keeps about one log from plan to plan.
-type logState struct {
-	filter        api.Filter
-	reusesBuffers bool
-	// fetchPositions is the length of the next fetch, and eventBytes the decoded size of a recent event.
-	fetchPositions, eventBytes atomic.Int64
-}
-
-// plannedLog is one log of one plan.
-type plannedLog struct {
-	Log
-	*logState
-	targetBytes int64
-	// last and requested are the last positions of the plan and of the fetches so far. They belong to the fetcher.
-	last, requested api.Position
-	// current is the group that has the next position. It belongs to the sequencer.
-	current *fetch
-	// remainders have, in order, the requested positions that short groups lacked. They belong to the sequencer.
-	remainders []*fetch
-}
-
-// fetch is one call of FetchGroup, whose results are valid once done is closed. Until it starts, done is nil.
-type fetch struct {
-	first, last api.Position
-	done        chan struct{}
-	// covered is the last requested position that the group has.
-	covered api.Position
-	units   []*unit
-	err     error
-}
 
 type activePlan struct {
 	Plan
-	logs []*plannedLog
+	token history.Token
+	logs  []*plannedLog
+	// delivered is closed once the reader has received the last page.
+	delivered chan struct{}
 }
 
 // fetcher requests plans, and their groups in the order in which the sequencer needs them.
+// It collects fetches in a window, and then sends those of the same node together.
 type fetcher struct {
-	source Source
+	*batcher
+	replay api.ReadEventsRequest
 	logs   map[string]*logState
-	// plans and fetches are closed after the last plan, or a failure.
+	// lastEventBytes is logState.eventBytes of any log.
+	lastEventBytes atomic.Int64
+	// history is that of the previous plan.
+	history api.HistoryID
+	// plans and windows are closed after the last plan, or a failure.
 	plans   chan *activePlan
-	fetches chan *fetch
-	// credits has an item for each fetch that may be queued.
-	credits     chan struct{}
-	concurrency *semaphore.Weighted
+	windows chan []*fetch
+
+	window           []*fetch
+	windowBytes      int64
+	windowLimitBytes atomic.Int64
+	// taken is the rest of the last window that the sequencer has received. It belongs to the sequencer.
+	taken []*fetch
 }
 
 func startFetcher(ctx context.Context, source Source, request api.ReadEventsRequest) *fetcher {
 	f := &fetcher{
-		source: source, logs: map[string]*logState{}, plans: make(chan *activePlan, 1), fetches: make(chan *fetch, maxQueuedFetches),
-		credits: make(chan struct{}, maxQueuedFetches), concurrency: semaphore.NewWeighted(maxConcurrentFetches),
+		batcher: newBatcher(source), replay: request, logs: map[string]*logState{},
+		plans: make(chan *activePlan, 1), windows: make(chan []*fetch, maxQueuedWindows),
 	}
-	f.addCredits(initialQueuedFetches)
-	go f.fetchPlans(ctx, request)
+	f.windowLimitBytes.Store(targetBatchBytes)
+	go f.fetchPlans(ctx)
 	return f
-}
-
-func (f *fetcher) addCredits(count int) {
-	for range min(count, cap(f.credits)-len(f.credits)) {
-		f.credits <- struct{}{}
-	}
 }
 
 // takeFetch returns the next fetch, or nil if the fetcher has stopped.
 func (f *fetcher) takeFetch() *fetch {
-	f.addCredits(2)
-	return <-f.fetches
+	if len(f.taken) == 0 {
+		f.windowLimitBytes.Store(min(2*f.windowLimitBytes.Load(), f.depthScale.Load()*maxWindowBytes))
+		if f.taken = <-f.windows; f.taken == nil {
+			return nil
+		}
+	}
+	next := f.taken[0]
+	f.taken = f.taken[1:]
+	return next
 }
 
 func sendItem[T any](ctx context.Context, channel chan<- T, item T) (isSent bool) {
@@ -107,109 +80,104 @@ func sendItem[T any](ctx context.Context, channel chan<- T, item T) (isSent bool
 	}
 }
 
-func (f *fetcher) fetchPlans(ctx context.Context, replay api.ReadEventsRequest) {
+func (f *fetcher) fetchPlans(ctx context.Context) {
 	defer close(f.plans)
-	defer close(f.fetches)
-	for request := (PlanRequest{Replay: replay, MinEvents: minPlanEvents}); ; {
+	defer close(f.windows)
+	request := PlanRequest{Replay: f.replay, MinEvents: minPlanEvents}
+	for plan := <-f.requestPlan(ctx, request); plan != nil; {
+		// MinHead keeps later plans as current as the first, so they need no leader.
+		request.MinHead, request.Replay.Stale = plan.Head, true
+		request.Replay.After, request.Replay.Token = 0, plan.Token
+		var next <-chan *activePlan
+		if index, _ := plan.token.FindCursorIndex(); plan.Head >= uint64(index)+minPrefetchEvents {
+			next = f.requestPlan(ctx, request)
+		}
+		f.activatePlan(plan)
+		if !sendItem(ctx, f.plans, plan) || !f.fetchRuns(ctx, plan) {
+			return
+		}
+		if next == nil {
+			next = f.requestPlan(ctx, request)
+		}
+		// The backlog counts once the reader has the pages so far. Ending before that would discard the open blocks.
+		previous := plan
+		if plan = <-next; plan == nil && awaitDelivery(ctx, previous) {
+			plan = <-f.requestPlan(ctx, request)
+		}
+	}
+}
+
+// awaitDelivery returns false if ctx ends before the reader has received the last page of plan.
+func awaitDelivery(ctx context.Context, plan *activePlan) bool {
+	select {
+	case <-plan.delivered:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// requestPlan returns a channel that receives the plan, or nil if it is empty or has failed.
+func (f *fetcher) requestPlan(ctx context.Context, request PlanRequest) <-chan *activePlan {
+	result := make(chan *activePlan, 1)
+	go func() {
+		defer close(result)
 		plan, err := f.source.PlanReplay(ctx, request)
 		if err != nil || len(plan.Runs) == 0 {
 			return
 		}
-		active := f.activatePlan(plan, &replay)
-		if !sendItem(ctx, f.plans, active) || !f.fetchRuns(ctx, active) {
-			return
+		if token, err := history.DecodeAnyToken(plan.Token); err == nil {
+			result <- &activePlan{Plan: plan, token: token, delivered: make(chan struct{})}
 		}
-		// MinHead keeps later plans as current as the first, so they need no leader.
-		request.MinHead, request.Replay.Stale = plan.Head, true
-		request.Replay.After, request.Replay.Token = 0, plan.Token
-	}
+	}()
+	return result
 }
 
-func (f *fetcher) activatePlan(plan Plan, replay *api.ReadEventsRequest) *activePlan {
-	active := &activePlan{Plan: plan}
-	targetBytes := int64(min(targetGroupBytes, maxOpenGroupBytes/len(plan.Logs)))
-	for _, log := range plan.Logs {
-		if f.logs[log.Name] == nil {
-			f.logs[log.Name] = &logState{filter: replay.Filter.ResolveFor(log.Realm), reusesBuffers: replay.ReuseBuffers}
-			f.logs[log.Name].fetchPositions.Store(initialFetchPositions)
+func (f *fetcher) activatePlan(plan *activePlan) {
+	// Another history of this realm can have another filtered copy of a log. Only a merged plan names that history.
+	keepsBlocks := f.replay.Realm == "" && plan.History == f.history
+	f.history = plan.History
+	for _, state := range f.logs {
+		if !keepsBlocks {
+			state.lastFetch = nil
 		}
-		active.logs = append(active.logs, &plannedLog{Log: log, logState: f.logs[log.Name], targetBytes: targetBytes, current: &fetch{}})
+	}
+	targetBytes := int64(min(targetBatchBytes, maxOpenGroupBytes/len(plan.Logs)))
+	for _, log := range plan.Logs {
+		state := f.logs[log.Name]
+		if state == nil {
+			state = &logState{filter: f.replay.Filter.ResolveFor(log.Realm), reusesBuffers: f.replay.ReuseBuffers, lastEventBytes: &f.lastEventBytes}
+			f.logs[log.Name] = state
+		}
+		plan.logs = append(plan.logs, &plannedLog{Log: log, logState: state, targetBytes: targetBytes, holder: plan.token.FindPoint(log.Realm).Holder})
 	}
 	for _, run := range plan.Runs {
-		active.logs[run.LogIndex].last = run.Last
+		plan.logs[run.LogIndex].last = run.Last
 	}
-	return active
 }
 
 // fetchRuns returns false if ctx has ended.
 func (f *fetcher) fetchRuns(ctx context.Context, plan *activePlan) bool {
 	for _, run := range plan.Runs {
 		for log := plan.logs[run.LogIndex]; log.requested < run.Last; {
-			select {
-			case <-f.credits:
-			case <-ctx.Done():
-				return false
-			}
 			first := max(run.First, log.requested+1)
-			log.requested = log.findFetchEnd(first, log.last)
-			if !sendItem(ctx, f.fetches, f.startFetch(ctx, log, first, log.requested)) {
+			next := log.extendLastFetch(first)
+			if next == nil {
+				next = f.newFetch(log, first, run.Last, log.last)
+			}
+			log.requested, log.lastFetch = next.last, next
+			f.window, f.windowBytes = append(f.window, next), f.windowBytes+next.expectedBytes
+			if (f.windowBytes >= f.windowLimitBytes.Load() || len(f.window) == maxWindowFetches) && !f.sendWindow(ctx) {
 				return false
 			}
 		}
 	}
-	return true
+	return len(f.window) == 0 || f.sendWindow(ctx)
 }
 
-// startRemainders divides the remainders of log into fetches of the usual size, and starts the first maxCount.
-func (f *fetcher) startRemainders(ctx context.Context, log *plannedLog, maxCount int) {
-	for index := 0; index < min(len(log.remainders), maxCount); index++ {
-		remainder := log.remainders[index]
-		if remainder.done != nil {
-			continue
-		}
-		last := log.findFetchEnd(remainder.first, remainder.last)
-		log.remainders[index] = f.startFetch(ctx, log, remainder.first, last)
-		if last < remainder.last {
-			log.remainders = slices.Insert(log.remainders, index+1, &fetch{first: last + 1, last: remainder.last})
-		}
-	}
-}
-
-func (l *logState) findFetchEnd(first, limit api.Position) api.Position {
-	return min(limit, first+api.Position(l.fetchPositions.Load())-1)
-}
-
-// startFetch blocks while maxConcurrentFetches are in progress.
-func (f *fetcher) startFetch(ctx context.Context, log *plannedLog, first, last api.Position) *fetch {
-	started := &fetch{first: first, last: last, done: make(chan struct{})}
-	started.err = f.concurrency.Acquire(ctx, 1)
-	go func() {
-		defer close(started.done)
-		if started.err == nil {
-			defer f.concurrency.Release(1)
-			started.err = f.fetchUnits(ctx, log, started)
-		}
-	}()
-	return started
-}
-
-func (f *fetcher) fetchUnits(ctx context.Context, log *plannedLog, target *fetch) error {
-	group, err := f.source.FetchGroup(ctx, FetchRequest{
-		Log: log.Name, First: target.first, Last: target.last, History: log.Lineage.FindHistory(target.last),
-		Filter: log.filter, Encodings: acceptedEncodings, Nodes: log.Nodes,
-	})
-	if err != nil {
-		return err
-	}
-	if group.Last < target.first {
-		return fmt.Errorf("%w: the group from position %d of %q ends at %d", bincodec.ErrMalformed, target.first, log.Name, group.Last)
-	}
-	target.covered = min(group.Last, target.last)
-	coveredCount := int64(target.covered - target.first + 1)
-	// A short fetch at the end of a plan is no sample, because its blocks have other positions too.
-	if expectedCount := coveredCount * log.targetBytes / int64(len(group.Data)+1); expectedCount > log.fetchPositions.Load() || int64(len(group.Data)) > log.targetBytes {
-		log.fetchPositions.Store(min(max(expectedCount, 1), maxFetchPositions))
-	}
-	target.units, err = splitGroup(group)
-	return err
+func (f *fetcher) sendWindow(ctx context.Context) bool {
+	window := f.window
+	f.window, f.windowBytes = nil, 0
+	f.startFetches(ctx, window, maxBatchFetches)
+	return sendItem(ctx, f.windows, window)
 }

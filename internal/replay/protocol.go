@@ -21,9 +21,11 @@ const (
 	// MaxPlanEvents bounds the cursors that a Plan covers.
 	MaxPlanEvents = 2 << 20
 	// MaxPlanRuns bounds the size of a Plan.
-	MaxPlanRuns = 64 << 10
-	// MaxGroupBytes is the size at which a Group ends. Its last block may exceed it.
+	MaxPlanRuns = 160 << 10
+	// MaxGroupBytes is the size at which a Group ends, including the further ones. Its last block may exceed it.
 	MaxGroupBytes = 1 << 20
+	// MaxFurtherRanges bounds FetchRequest.Further.
+	MaxFurtherRanges = 255
 )
 
 // Source is a node, or the client's choice among nodes. Its methods are safe for concurrent use.
@@ -32,6 +34,12 @@ type Source interface {
 	PlanReplay(ctx context.Context, request PlanRequest) (Plan, error)
 	// FetchGroup waits until the node has the requested positions. The caller owns the Data of the result.
 	FetchGroup(ctx context.Context, request FetchRequest) (Group, error)
+}
+
+// HolderSelector is a Source that knows which nodes answer well. Without it, the first of the holders is preferred.
+type HolderSelector interface {
+	// NewHolderSelection returns a function that selects one of nodes, by what is known now.
+	NewHolderSelection() func(nodes []string) string
 }
 
 // PlanRequest selects the next part of a replay.
@@ -66,8 +74,27 @@ type Log struct {
 	// Name differs from Realm in the archive of a fork.
 	Name, Realm string
 	Lineage     history.Lineage
-	// Nodes names the members that store the planned positions. It is empty if all do.
+	// Nodes names the members that store the planned positions before LaterHolders. It is empty if all do.
+	Nodes        []string
+	LaterHolders []Holders
+}
+
+// Holders replaces the Nodes of a Log from position First.
+type Holders struct {
+	First api.Position
 	Nodes []string
+}
+
+// FindHolders returns the members that store position, and the last position up to which they do.
+func (l *Log) FindHolders(position api.Position) (nodes []string, last api.Position) {
+	nodes = l.Nodes
+	for _, later := range l.LaterHolders {
+		if later.First > position {
+			return nodes, later.First - 1
+		}
+		nodes = later.Nodes
+	}
+	return nodes, history.Unbounded
 }
 
 // Run is positions of one log that have consecutive cursors.
@@ -90,9 +117,11 @@ type FetchRequest struct {
 	History   api.HistoryID
 	Filter    api.Filter
 	Encodings []Encoding
-	// Nodes is Log.Nodes. It is not sent.
-	Nodes  []string
-	Grants Grants
+	// Nodes names the members that store every range of the request, and FirstNodes those that store the first. They are not sent.
+	Nodes, FirstNodes []string
+	Grants            Grants
+	// Further has more ranges, which use the Encodings and Grants of this request and have no Further of their own.
+	Further []FetchRequest
 }
 
 // Accepts reports whether the reader decodes encoding.
@@ -103,7 +132,20 @@ func (r *FetchRequest) Accepts(encoding Encoding) bool { return slices.Contains(
 type Group struct {
 	Encoding Encoding
 	Last     api.Position
-	Data     []byte
+	// History is that of the event at Last, if that is beyond the requested range, or else 0.
+	History api.HistoryID
+	Data    []byte
+	// Further answers the leading items of FetchRequest.Further, possibly none.
+	Further []Group
+}
+
+// CountBytes returns the length of all Data in g.
+func (g Group) CountBytes() int {
+	byteCount := len(g.Data)
+	for _, further := range g.Further {
+		byteCount += len(further.Data)
+	}
+	return byteCount
 }
 
 // Grants has the stream prefixes that a user may read, or nil for all. The node sets it; it is not sent.

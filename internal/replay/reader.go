@@ -1,10 +1,10 @@
 package replay
 
 import (
-	"cmp"
 	"context"
 	"iter"
 	"runtime"
+	"slices"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/log/history"
@@ -33,7 +33,9 @@ type OpenPages func(ctx context.Context, request api.ReadEventsRequest, planAfte
 func ReadPages(ctx context.Context, source Source, openPages OpenPages, first api.ReadEventsRequest) iter.Seq2[api.EventPage, error] {
 	return func(yield func(api.EventPage, error) bool) {
 		for request, planAfterEvents := first, uint64(initialPagedEvents); ; {
+			var unverifiedOrigins []string
 			for page, err := range openPages(ctx, request, planAfterEvents) {
+				unverifiedOrigins = page.UnverifiedOrigins
 				hasMore := err == nil && request.Advance(page)
 				if !yield(page, err) || !hasMore {
 					return
@@ -42,6 +44,8 @@ func ReadPages(ctx context.Context, source Source, openPages OpenPages, first ap
 			var eventCount uint64
 			for page := range ReadPlannedPages(ctx, source, request) {
 				request.Advance(page)
+				unverifiedOrigins = removeOriginsOf(page.Events, unverifiedOrigins)
+				page.UnverifiedOrigins = unverifiedOrigins
 				eventCount += uint64(len(page.Events))
 				if !yield(page, nil) {
 					return
@@ -55,6 +59,19 @@ func ReadPages(ctx context.Context, source Source, openPages OpenPages, first ap
 	}
 }
 
+// removeOriginsOf returns a copy of origins without the realms of events. A plan has events only of verified origins, but names no others.
+func removeOriginsOf(events []api.Event, origins []string) []string {
+	if len(origins) == 0 {
+		return nil
+	}
+	origins = slices.Clone(origins)
+	for run := range history.SplitRuns(events) {
+		realm, _ := api.SplitStream(run[0].Stream)
+		origins = slices.DeleteFunc(origins, func(origin string) bool { return origin == realm })
+	}
+	return origins
+}
+
 // StopAtPlan yields pages, which are those of request. Unless planAfterEvents is 0, it ends
 // early once it has yielded that many events, or skipped their equivalent, and source can plan a long continuation.
 func StopAtPlan(ctx context.Context, source Source, pages iter.Seq2[api.EventPage, error], request api.ReadEventsRequest, planAfterEvents uint64) iter.Seq2[api.EventPage, error] {
@@ -64,7 +81,7 @@ func StopAtPlan(ctx context.Context, source Source, pages iter.Seq2[api.EventPag
 	return func(yield func(api.EventPage, error) bool) {
 		var eventCount, sampleCount uint64
 		probe := PlanRequest{Replay: request, MaxEvents: minPlanEvents}
-		probe.Replay.Stale = true
+		probe.Replay.Stale, probe.Replay.TokenFormat = true, api.TokenCompact
 		for page, err := range pages {
 			if !yield(page, err) || err != nil {
 				return
@@ -91,27 +108,23 @@ func StopAtPlan(ctx context.Context, source Source, pages iter.Seq2[api.EventPag
 // too selective, and at any failure. An ordinary read from the last page then reports an error that persists.
 func ReadPlannedPages(ctx context.Context, source Source, request api.ReadEventsRequest) iter.Seq[api.EventPage] {
 	return func(yield func(api.EventPage) bool) {
-		token, err := history.DecodeToken(request.Token)
+		token, err := history.DecodeAnyToken(request.Token)
 		if err != nil {
 			return
 		}
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		pages := make(chan *pendingPage, min(2*runtime.GOMAXPROCS(0), maxDecoderCount))
-		cutter := &sequencer{fetcher: startFetcher(ctx, source, request), request: request, pageLimit: min(cmp.Or(request.Limit, maxPageEvents), maxPageEvents), pages: pages}
+		cutter := &sequencer{fetcher: startFetcher(ctx, source, request), request: request, pages: pages}
 		go cutter.cutPlans(ctx)
+		completedPages := make(chan *pendingPage, 1)
+		token.Realm = request.Realm
+		go encodeTokens(ctx, &token, pages, completedPages)
 		var matchCount uint64
-		for page := range pages {
-			<-page.built
-			if page.err != nil || ctx.Err() != nil {
+		for page := range completedPages {
+			if ctx.Err() != nil {
 				return
 			}
-			for _, point := range page.points {
-				token.AdvanceTo(point)
-				token.SetHolder(point.Realm, page.planToken.FindPoint(point.Realm).Holder)
-			}
-			token.Realm, token.History, token.Cursor, token.Offset = request.Realm, page.History, page.Cursor, page.planToken.Offset
-			page.Token = token.Encode()
 			if !yield(page.EventPage) {
 				return
 			}
@@ -122,7 +135,23 @@ func ReadPlannedPages(ctx context.Context, source Source, request api.ReadEvents
 			}
 			if page.plannedCount > 0 {
 				matchCount = 0
+				close(page.planDelivered)
 			}
+		}
+	}
+}
+
+// encodeTokens sends each of pages to completed once it is built and has its token. It closes completed at the first failure.
+func encodeTokens(ctx context.Context, token *history.Token, pages <-chan *pendingPage, completed chan<- *pendingPage) {
+	defer close(completed)
+	for page := range pages {
+		if <-page.built; page.err != nil {
+			return
+		}
+		page.advanceToken(token)
+		page.Token = token.Encode()
+		if !sendItem(ctx, completed, page) {
+			return
 		}
 	}
 }

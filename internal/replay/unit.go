@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,6 +15,9 @@ type unit struct {
 	// positions is nil if the events are consecutive from first.
 	positions []api.Position
 	first     api.Position
+	// isSealed is true for a stored block. blockFraction is the decoded size in full blocks.
+	isSealed      bool
+	blockFraction float64
 	// decode fills count events, apart from Position, History and Cursor. It appends their text to arena.
 	decode func(events []api.Event, arena []byte) ([]byte, error)
 
@@ -77,10 +81,11 @@ func (u *unit) findPosition(index int) api.Position {
 // decodeInto sizes the arena by the previous unit of log, so that it rarely grows.
 func (u *unit) decodeInto(events []api.Event, log *logState) {
 	const maxInitialBytes, spareBytes = 4 << 20, 512
-	expectedBytes := int(min(log.eventBytes.Load()*int64(u.count), maxInitialBytes))
+	expectedBytes := int(min(cmp.Or(log.eventBytes.Load(), log.lastEventBytes.Load())*int64(u.count), maxInitialBytes))
 	u.arena = arenas.allocate(expectedBytes+expectedBytes/32+spareBytes, log.reusesBuffers)
 	*u.arena, u.err = u.decode(events, (*u.arena)[:0])
 	log.eventBytes.Store(int64(len(*u.arena) / u.count))
+	log.lastEventBytes.Store(log.eventBytes.Load())
 }
 
 // copyEvents fills events with those of the unit from index start.
@@ -89,12 +94,17 @@ func (u *unit) copyEvents(events []api.Event, start int, log *logState) error {
 		u.decodeInto(events, log)
 		return u.err
 	}
+	u.decodeShared(log)
+	copy(events, (*u.events)[start:])
+	return u.err
+}
+
+// decodeShared decodes a unit that several parts need, unless that is done.
+func (u *unit) decodeShared(log *logState) {
 	u.decodeOnce.Do(func() {
 		u.events = unitEvents.get(u.count)
 		u.decodeInto(*u.events, log)
 	})
-	copy(events, (*u.events)[start:])
-	return u.err
 }
 
 func (u *unit) removeReference(reusesBuffers bool) {

@@ -38,6 +38,10 @@ func (s *Shipper) loadContacts() error {
 	if errors.Is(err, bincodec.ErrNewerFormat) {
 		return fmt.Errorf("read %s: %w", path, err)
 	}
+	if s.policy.IsStandby() {
+		// The file may be from before a demotion.
+		saved.Links = slices.DeleteFunc(saved.Links, func(contact plan.Contact) bool { return contact.Realm != s.policy.Failover.Primary })
+	}
 	if err == nil {
 		s.status.origins, s.status.links = plan.NewContacts(saved.Origins), plan.NewContacts(saved.Links)
 	}
@@ -51,21 +55,29 @@ func haveEqualPositions(first, second []plan.Contact) bool {
 // saveContacts rewrites the file when a link has gone down and at shutdown, and less often while positions advance.
 func (s *Shipper) saveContacts(ctx context.Context) {
 	var saved []plan.Contact
-	var savedAt time.Time
+	var comparedAt time.Time
 	var connected map[string]plan.CarriedLink
 	for isRunning := true; isRunning; {
 		isRunning = notify.SleepUntilTick(ctx, contactsCheckInterval) == nil
-		previous, contacts := connected, s.status.listContacts()
+		previous := connected
 		connected = s.view.Load().MapConnectedLinks()
-		all := slices.Concat(contacts.Origins, contacts.Links)
-		isDue := time.Since(savedAt) >= contactsSaveInterval && !haveEqualPositions(all, saved)
+		isDue := !isRunning
 		for realm := range previous {
 			isDue = isDue || connected[realm].LinkReport == nil
 		}
-		if !isDue && isRunning || len(all) == 0 {
+		if !isDue && time.Since(comparedAt) < contactsSaveInterval {
 			continue
 		}
-		saved, savedAt = all, time.Now()
+		contacts := s.status.listContacts()
+		all := slices.Concat(contacts.Origins, contacts.Links)
+		if len(all) == 0 {
+			continue
+		}
+		comparedAt = time.Now()
+		if !isDue && haveEqualPositions(all, saved) {
+			continue
+		}
+		saved = all
 		data := bincodec.EncodeEnvelope(contactsFileVersion, contacts.Encode())
 		if err := vfs.WriteFileAtomic(s.config.FS, filepath.Join(s.config.Directory, contactsFileName), data); err != nil {
 			slog.Warn("cannot save the last contacts", "error", err)

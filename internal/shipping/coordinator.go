@@ -1,17 +1,17 @@
 package shipping
 
 import (
-	"bytes"
 	"context"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"time"
 
+	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/background"
 	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/consensus"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
+	"github.com/kolvana/realmlog/internal/shipping/replica"
 )
 
 const (
@@ -19,8 +19,8 @@ const (
 	// share of a core and the rate of its reports.
 	minStepPause       = 2 * time.Millisecond
 	stepPausePerMirror = 500 * time.Microsecond
-	maxStepPause       = 30 * time.Millisecond
-	// sampleInterval spaces the samples of the contacts and rates in the status.
+	maxStepPause       = 50 * time.Millisecond
+	// sampleInterval spaces the samples of the contacts and rates in the status. A large fleet has plan.ReportInterval.
 	sampleInterval = 250 * time.Millisecond
 	// discoveryTimeout is how long a starting node waits to hear whether a peer has a link.
 	discoveryTimeout = time.Second
@@ -29,24 +29,35 @@ const (
 // coordinator owns the state of the decisions in package plan.
 type coordinator struct {
 	*Shipper
-	health   plan.Health
+	builder  replica.ViewBuilder
 	pacer    *plan.Pacer
 	balancer plan.Balancer
 	padder   plan.Padder
-	// dialers is parallel to the configured uplinks.
-	dialers []*plan.Dialer
+	dialers  []uplinkDialer
+	follower forkFollower
 
-	startedAt, sampledAt, publishedAt time.Time
-	publishedReport                   []byte
-	publishedPacing                   plan.PacingReport
-	publishedContacts                 []plan.Contact
-	publishedLinks                    []plan.LinkReport
+	startedAt, sampledAt, flushedAt time.Time
+	// flushCount is that of plan.Publication.
+	flushCount uint64
+}
+
+// uplinkDialer dials one data centre of uplink, so that the addresses of a lost one do not delay the other.
+type uplinkDialer struct {
+	*plan.Dialer
+	uplink *Uplink
 }
 
 func newCoordinator(s *Shipper) *coordinator {
 	c := &coordinator{Shipper: s, pacer: plan.NewPacer(), startedAt: time.Now()}
-	for _, uplink := range s.config.Uplinks {
-		c.dialers = append(c.dialers, plan.NewDialer(uplink.Addresses, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))))
+	c.follower.Shipper = s
+	c.builder = replica.ViewBuilder{Reporter: c, Policy: &s.policy}
+	for index, uplink := range s.config.Uplinks {
+		for _, addresses := range [][]string{uplink.Addresses, uplink.StandbyAddresses} {
+			if len(addresses) > 0 {
+				dialer := plan.NewDialer(addresses, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
+				c.dialers = append(c.dialers, uplinkDialer{Dialer: dialer, uplink: &s.config.Uplinks[index]})
+			}
+		}
 	}
 	return c
 }
@@ -57,7 +68,7 @@ func (c *coordinator) run(ctx context.Context) {
 	for {
 		originsChanged, consensusChanged := c.store.OriginsChanged(), c.store.Consensus().Changed()
 		timer.Reset(time.Until(c.step(ctx, time.Now())))
-		pauseEnd := time.Now().Add(min(minStepPause+stepPausePerMirror*time.Duration(len(c.mirrors.List())), maxStepPause))
+		pauseEnd := time.Now().Add(min(minStepPause+stepPausePerMirror*time.Duration(len(c.view.Load().Local.Mirrors)), maxStepPause))
 		select {
 		case <-c.stepDue:
 		case <-originsChanged:
@@ -75,17 +86,21 @@ func (c *coordinator) run(ctx context.Context) {
 // step publishes a new view, acts on it and returns the time of the next step.
 func (c *coordinator) step(ctx context.Context, now time.Time) time.Time {
 	status := c.store.Consensus().Status()
-	sampleDue := !now.Before(notify.NextTick(c.sampledAt, sampleInterval))
+	sampleDue := !now.Before(c.findNextSampleTime())
 	if sampleDue {
 		c.sampledAt = now
 	}
 	c.peers.setMembers(ctx, status.Members)
-	view := c.buildView(ctx, now, &status)
+	view, dirty := c.buildView(now, &status)
 	c.view.Store(view)
+	c.mirrors.StepMirrors(ctx, now, view, dirty, status.Confirmed)
 	c.viewChanged.Broadcast()
 
-	c.mirrors.AssignSources(now, view, status.Confirmed && !c.store.DiskFull())
-	c.links.retireLinks(view)
+	c.peers.paddedBytes.Store(int64(c.padder.ChoosePaddedBytes(now, view, dirty)))
+	c.links.retireLinks(view, dirty)
+	if status.State == api.StateLeader {
+		c.follower.followForks(ctx, dirty)
+	}
 	if move, found := c.balancer.Step(now, view); found {
 		c.links.requestMove(move)
 	}
@@ -96,23 +111,28 @@ func (c *coordinator) step(ctx context.Context, now time.Time) time.Time {
 	if sampleDue {
 		c.sampleStatus(now)
 	}
-	for carried := range view.Links() {
-		for _, offer := range carried.Offers {
-			c.store.ObserveArchivedPrefix(offer.Origin, offer.Archived)
-		}
+	if sampleDue && c.policy.IsStandby() {
+		c.sampleLag(now)
 	}
-	c.publishReport(now, view, sampleDue)
+	c.publishReport(now, view, status.Leader, sampleDue)
 
-	next := notify.NextTick(c.publishedAt, plan.ReportInterval)
+	next := notify.NextTick(c.flushedAt, plan.ReportInterval)
 	if c.pacer.IsActive(view) {
 		next = now.Add(background.ControlInterval)
 	} else if len(view.Local.Links) > 0 {
-		next = notify.NextTick(c.sampledAt, sampleInterval)
+		next = c.findNextSampleTime()
 	}
 	if status.Confirmed && (len(view.Reports) >= len(status.Members) || now.Sub(c.startedAt) >= discoveryTimeout) {
 		return c.dialUplinks(ctx, now, view, next)
 	}
 	return next
+}
+
+func (c *coordinator) findNextSampleTime() time.Time {
+	if c.view.Load().IsLargeFleet() {
+		return notify.NextTick(c.sampledAt, plan.ReportInterval)
+	}
+	return notify.NextTick(c.sampledAt, sampleInterval)
 }
 
 // updatePacing steps the pacer and applies its share to the scheduler.
@@ -127,51 +147,51 @@ func (c *coordinator) updatePacing(now time.Time, view *plan.View, status *conse
 	return share
 }
 
-func (c *coordinator) buildView(ctx context.Context, now time.Time, status *consensus.Status) *plan.View {
-	origins, peers := c.mirrors.AddCommittedOrigins(), c.peers.listReports()
-	local := &plan.Report{
-		Node: c.config.Node, BootEpoch: status.BootEpoch, AppliedIndex: uint64(status.AppliedIndex),
-		Pacing: c.pacer.Report(),
-	}
+func (c *coordinator) buildView(now time.Time, status *consensus.Status) (_ *plan.View, dirty []plan.Origin) {
+	local := &plan.Report{Node: c.config.Node, BootEpoch: status.BootEpoch, AppliedIndex: uint64(status.AppliedIndex), Pacing: c.pacer.Report()}
+	local.Load = c.mirrors.MeasureLoad(now)
 	local.AnnouncedChanges, local.AdoptedChanges = c.mirrors.ListChanges()
-	// Before it is confirmed, the node may know only watermarks of a history that was overwritten.
 	if status.Confirmed {
-		c.mirrors.StartWriters(ctx)
-		local.Mirrors, local.OwnEnd = c.mirrors.BuildReports(), c.store.OwnLog().End()
+		local.OwnEnd = c.store.OwnLog().End()
 	}
-	state := plan.NodeState{Confirmed: status.Confirmed, HasLeader: status.Leader != "", Writable: !c.store.DiskFull(), IsStalled: status.IsStalled || c.mirrors.HasStalledWrite(now), UnwritableOrigins: c.mirrors.ListUnwritableOrigins(now), Origins: origins, Members: status.Members}
-	c.health.Update(now, state, local, peers)
-	local.Links = c.links.buildReports(local.HasQuorum)
-	view := plan.NewView(local, peers)
-	c.peers.paddedBytes.Store(int64(c.padder.ChoosePaddedBytes(now, view, origins)))
-	return view
+	node := plan.NodeState{
+		Confirmed: status.Confirmed, HasLeader: status.Leader != "", Members: status.Members, Writable: !c.store.DiskFull(),
+		IsStalled: status.IsStalled || c.mirrors.HasStalledWrite(now), UnwritableOrigins: c.mirrors.ListUnwritableOrigins(now),
+	}
+	return c.builder.Build(now, replica.StepInput{
+		Local: local, Node: node, MarkedOrigins: c.mirrors.TakeMarkedOrigins(), Peers: c.peers.listReports(), State: c.store.View(),
+	})
 }
 
-// publishReport sends the local report to the peers if an urgent field has changed or a report is due.
-func (c *coordinator) publishReport(now time.Time, view *plan.View, withContacts bool) {
-	local := view.Local
-	gossip, urgentFields := plan.Gossip{Report: *local}, local.EncodeUrgentFields()
-	due := !bytes.Equal(urgentFields, c.publishedReport) || !now.Before(notify.NextTick(c.publishedAt, plan.ReportInterval))
-	due = due || local.Pacing != c.publishedPacing && view.HasBackgroundWork()
-	c.publishedReport = urgentFields
-	// A new link's contact precedes its events, so that no node takes a mirror that is catching up for a complete one.
-	if withContacts || !slices.EqualFunc(local.Links, c.publishedLinks, haveEqualLinkStates) {
-		c.publishedLinks = local.Links
-		gossip.Contacts = c.status.listContacts()
-		contacts := slices.Concat(gossip.Contacts.Origins, gossip.Contacts.Links)
-		due = due || len(local.Links) > 0 && !haveEqualPositions(contacts, c.publishedContacts)
-		c.publishedContacts = contacts
+// AddOrigin implements replica.Reporter.
+func (c *coordinator) AddOrigin(origin string) { c.mirrors.AddOrigin(origin) }
+
+// BuildMirrorReport implements replica.Reporter.
+func (c *coordinator) BuildMirrorReport(origin string) (plan.MirrorReport, bool) {
+	return c.mirrors.BuildReport(origin)
+}
+
+// BuildLinkReports implements replica.Reporter.
+func (c *coordinator) BuildLinkReports(realm string, hasQuorum bool) []plan.LinkReport {
+	return c.links.buildReports(realm, hasQuorum)
+}
+
+// publishReport offers the local report to the plan.Publisher of each peer.
+func (c *coordinator) publishReport(now time.Time, view *plan.View, leader string, hasSampled bool) {
+	hasNewContacts := hasSampled && c.status.takeNewPositions()
+	if hasNewContacts || !now.Before(notify.NextTick(c.flushedAt, plan.ReportInterval)) {
+		c.flushedAt = now
+		c.flushCount++
 	}
-	if due {
-		c.publishedAt, c.publishedPacing = now, local.Pacing
-		c.peers.publishGossip(gossip.Encode(c.store.FormatVersion()))
-	}
+	c.peers.publish(&plan.Publication{
+		Report: view.Local, Version: c.store.FormatVersion(), Leader: leader, FlushCount: c.flushCount, HasBackgroundWork: view.HasBackgroundWork(),
+	})
 }
 
 // dialUplinks starts the attempts that are due, and returns the earlier of next and the next attempt.
 func (c *coordinator) dialUplinks(ctx context.Context, now time.Time, view *plan.View, next time.Time) time.Time {
-	for index, dialer := range c.dialers {
-		uplink := &c.config.Uplinks[index]
+	for _, dialer := range c.dialers {
+		uplink := dialer.uplink
 		address, due := dialer.Step(now, view.NeedsLink(uplink.Realm))
 		if address != "" {
 			c.tasks.Go(func() { c.links.dialLink(ctx, dialRequest{uplink: uplink, address: address}) })
@@ -181,8 +201,4 @@ func (c *coordinator) dialUplinks(ctx context.Context, now time.Time, view *plan
 		}
 	}
 	return next
-}
-
-func haveEqualLinkStates(first, second plan.LinkReport) bool {
-	return first.LinkID == second.LinkID && first.Open == second.Open && first.Unverified == second.Unverified
 }

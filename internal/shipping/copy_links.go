@@ -20,7 +20,7 @@ import (
 // dialUplinks keeps a link to each address of each uplink until the search ends.
 func (c *copySearch) dialUplinks(dialers *sync.WaitGroup) {
 	for _, uplink := range c.shipper.config.Uplinks {
-		if c.isIgnored(uplink.Realm) {
+		if c.isIgnored(uplink.Realm) && !c.NeedsClock {
 			continue
 		}
 		for _, address := range uplink.Addresses {
@@ -39,16 +39,20 @@ func (c *copySearch) keepDialing(uplink *Uplink, address string) {
 }
 
 func (c *copySearch) runLink(carried *link.Link) {
+	c.shipper.attachDirectory(carried)
 	err := carried.Run(c.ctx, c)
 	slog.Debug("link of a restore closed", "remote_realm", carried.ID.Realm, "cause", err)
 }
 
-// findLink returns an open link of source to a node that has advertised position end, or nil.
-func (c *copySearch) findLink(source *advertisedCopy, end api.Position) *link.Link {
+// findLink returns an open link of source to a node that has advertised position end of origin, or nil.
+func (c *copySearch) findLink(source *advertisedCopy, origin string, end api.Position) *link.Link {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, carried := range slices.Backward(source.links) {
-		if !carried.IsRetired() && findAdvertisedEnd(carried.Advertisement()) >= end {
+		advertisement := carried.Advertisement()
+		hasEnd := origin == c.shipper.config.Realm && findAdvertisedEnd(advertisement) >= end ||
+			slices.ContainsFunc(advertisement.RelayedMirrors, func(mirror plan.MirrorEnd) bool { return mirror.Name == origin && mirror.End.Position >= end })
+		if hasEnd && !carried.IsRetired() {
 			return carried
 		}
 	}
@@ -58,12 +62,19 @@ func (c *copySearch) findLink(source *advertisedCopy, end api.Position) *link.Li
 // HandleChange implements link.Handler, as do the following methods.
 func (c *copySearch) HandleChange(carried *link.Link) {
 	advertisement := carried.Advertisement()
-	if advertisement == nil || carried.IsRetired() || c.isIgnored(carried.ID.Realm) {
+	if advertisement == nil || carried.IsRetired() {
 		return
 	}
 	defer c.changed.Broadcast()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if reading := advertisement.Clock; !reading.IsZero() && !reading.Equal(c.clocks[carried.ID.Realm]) {
+		c.clocks[carried.ID.Realm] = reading
+		c.ObserveClock(carried.ID.Realm, reading.Sub(c.shipper.readRealmClock()))
+	}
+	if c.isIgnored(carried.ID.Realm) {
+		return
+	}
 	answer := c.answers[carried.ID.Realm]
 	if advertisement.HasQuorum {
 		answer.majority = cmp.Or(answer.majority, new(advertisedCopy))
@@ -79,6 +90,14 @@ func (a *advertisedCopy) addAdvertisement(carried *link.Link, advertisement *pla
 	a.links = append(slices.DeleteFunc(a.links, func(other *link.Link) bool { return other == carried || other.IsRetired() }), carried)
 	if end := findAdvertisedEnd(advertisement); end >= a.end {
 		a.end, a.isFiltered = end, advertisement.IsMirrorFiltered
+	}
+	if a.mirrorEnds == nil {
+		a.mirrorEnds = map[string]plan.MirrorEnd{}
+	}
+	for _, mirror := range listAdvertisedMirrors(carried, advertisement) {
+		if mirror.End.Position >= a.mirrorEnds[mirror.Name].End.Position {
+			a.mirrorEnds[mirror.Name] = mirror
+		}
 	}
 }
 

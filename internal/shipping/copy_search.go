@@ -39,6 +39,8 @@ type copySearch struct {
 
 	mutex   sync.Mutex
 	answers map[string]copyAnswer
+	// clocks has the last reading that each realm has advertised.
+	clocks map[string]time.Time
 }
 
 // copyAnswer is what the nodes of one realm have advertised.
@@ -54,6 +56,8 @@ type advertisedCopy struct {
 	// end is the highest of all advertisements, and isFiltered describes that copy.
 	end        api.Position
 	isFiltered bool
+	// mirrorEnds has the highest of all advertisements for each log of another origin, by its name.
+	mirrorEnds map[string]plan.MirrorEnd
 }
 
 // findAdvertisedEnd allows for format version 1, which has no MirrorEnd and confirms events to any history.
@@ -63,14 +67,15 @@ func findAdvertisedEnd(advertisement *plan.Advertisement) api.Position {
 
 // SearchCopies implements store.CopySearchFunc. The realm must not be bootstrapped, and calls must not overlap.
 func (s *Shipper) SearchCopies(ctx context.Context, request store.CopySearch) ([]api.LogCopy, error) {
-	if slices.Contains(request.Ignored, "*") {
+	request.NeedsClock = request.NeedsClock && (s.config.AcceptsLinks || len(s.config.Uplinks) > 0)
+	if slices.Contains(request.Ignored, "*") && !request.NeedsClock {
 		return nil, nil
 	}
 	var dialers sync.WaitGroup
 	defer dialers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	search := &copySearch{CopySearch: request, shipper: s, ctx: ctx, answers: map[string]copyAnswer{}}
+	search := &copySearch{CopySearch: request, shipper: s, ctx: ctx, answers: map[string]copyAnswer{}, clocks: map[string]time.Time{}}
 	s.links.search.Store(search)
 	defer s.links.search.Store(nil)
 	search.dialUplinks(&dialers)
@@ -94,6 +99,9 @@ func (s *Shipper) SearchCopies(ctx context.Context, request store.CopySearch) ([
 	for index := range copies {
 		end = search.useMinorityCopy(&copies[index], sources[copies[index].Realm], end)
 	}
+	if err := request.UseMirrors(search.listLinkedMirrors(sources)); err != nil {
+		return nil, err
+	}
 	sortCopies(copies)
 	for _, realm := range unanswered {
 		copies = slices.DeleteFunc(copies, func(found api.LogCopy) bool { return found.Realm == realm && found.State == api.CopyNotLonger })
@@ -108,8 +116,14 @@ func (c *copySearch) waitForAnswers() {
 	ctx, cancel := context.WithTimeout(c.ctx, copyAnswerTimeout)
 	defer cancel()
 	// Only a full backup says which realms dial this one.
-	knowsRealms := c.IsFullBackup || !c.shipper.config.AcceptsLinks
-	_ = c.changed.WaitUntil(ctx, func() bool { return knowsRealms && len(c.listUnanswered()) == 0 })
+	knowsRealms := c.IsFullBackup || !c.shipper.config.AcceptsLinks || slices.Contains(c.Ignored, "*")
+	_ = c.changed.WaitUntil(ctx, func() bool { return knowsRealms && len(c.listUnanswered()) == 0 && !c.awaitsClock() })
+}
+
+func (c *copySearch) awaitsClock() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.NeedsClock && len(c.clocks) == 0
 }
 
 // listUnanswered returns, sorted, the realms without an answer from a majority that are uplinks, are in the backup or have dialed this process.
@@ -183,11 +197,14 @@ func classifyCopyError(err error) (state api.CopyState, detail string) {
 // useCopy extends Sink to position end, over as many links of source as that takes. A dry run only fetches
 // the first block. After a *transfer.ForkError, Sink is unchanged.
 func (c *copySearch) useCopy(end api.Position, source *advertisedCopy) error {
+	return c.fetchLog(c.shipper.config.Realm, end, cmp.Or[transfer.Sink](c.Sink, anchorSink{c.Mark}), source)
+}
+
+func (c *copySearch) fetchLog(origin string, end api.Position, sink transfer.Sink, source *advertisedCopy) error {
 	ctx, cancel := context.WithCancelCause(c.ctx)
 	defer cancel(nil)
 	stall := time.AfterFunc(copyAnswerTimeout, func() { cancel(fmt.Errorf("no progress for %v", copyAnswerTimeout)) })
 	defer stall.Stop()
-	sink := cmp.Or[transfer.Sink](c.Sink, anchorSink{c.Mark})
 	start := sink.End()
 	options := transfer.FetchOptions{
 		Until: end, VerifyChain: true, MaxWindowBytes: mirroring.MaxWindowBytes,
@@ -195,12 +212,12 @@ func (c *copySearch) useCopy(end api.Position, source *advertisedCopy) error {
 	}
 	for {
 		var carried *link.Link
-		if c.changed.WaitUntil(ctx, func() bool { carried = c.findLink(source, end); return carried != nil }) != nil {
+		if c.changed.WaitUntil(ctx, func() bool { carried = c.findLink(source, origin, end); return carried != nil }) != nil {
 			return context.Cause(ctx)
 		}
 		stream, err := carried.OpenTransfer()
 		if err == nil {
-			err = transfer.Fetch(ctx, &mirroring.LineageConn{ReadWriteCloser: stream}, c.shipper.config.Realm, sink, options)
+			err = transfer.Fetch(ctx, &mirroring.LineageConn{ReadWriteCloser: stream}, origin, sink, options)
 		}
 		if err == nil || errors.Is(err, errAnchorMatches) {
 			return nil

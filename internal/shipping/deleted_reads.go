@@ -23,7 +23,7 @@ const maxDeletedReadBytes = 1 << 20
 // callUplink implements machine.Config.CallUplink with the links of this node.
 func (s *Shipper) callUplink(ctx context.Context, request []byte) (_ []byte, failures error) {
 	for _, carried := range s.links.list() {
-		if !canSupplyDeleted(carried) {
+		if !canAnswer(carried, request) {
 			continue
 		}
 		response, err := readDeleted(ctx, carried, request)
@@ -31,6 +31,9 @@ func (s *Shipper) callUplink(ctx context.Context, request []byte) (_ []byte, fai
 			return response, nil
 		}
 		failures = errors.Join(failures, err)
+	}
+	if failures == nil && s.links.isUplinkReopening() {
+		return nil, peercall.MarkTransient(errors.New("the uplink has just ended"))
 	}
 	return nil, cmp.Or(failures, machine.ErrNoUplink)
 }
@@ -47,25 +50,41 @@ func readDeleted(ctx context.Context, carried *link.Link, request []byte) ([]byt
 	return peercall.DecodeResponse(response)
 }
 
+func canAnswer(carried *link.Link, request []byte) bool {
+	if machine.IsPermitRequest(request) {
+		return carried.ID.Dialed && carried.Format >= format.V3
+	}
+	return canSupplyDeleted(carried)
+}
+
 // canSupplyDeleted excludes a realm that would pass the request on, because two sites that dial each other would do so without end.
 // A realm deletes only what an uplink of its own has archived, so it needs no such intermediary.
 func canSupplyDeleted(carried *link.Link) bool {
 	remote := carried.Advertisement()
-	return carried.ID.Dialed && carried.Format >= format.V2 && remote != nil && !remote.ReadsThroughUplink
+	return carried.ID.Dialed && remote != nil && !remote.ReadsThroughUplink
 }
 
 func (s *Shipper) isUplinkCarrier(node string) bool {
 	report := s.view.Load().FindReport(node)
-	return report != nil && slices.ContainsFunc(report.Links, func(carried plan.LinkReport) bool { return carried.Dialed })
+	return report != nil && slices.ContainsFunc(report.Links, func(carried *plan.LinkReport) bool { return carried.Dialed })
 }
 
-// checkUnfilteredAccess returns an error unless the realm remote may read the unfiltered log of origin.
-func (h *linkHandler) checkUnfilteredAccess(remote, origin string) error {
+// isFiltered reports whether the realm remote may read only a filtered copy of origin. It returns an error if it may read nothing.
+func (h *linkHandler) isFiltered(remote, origin string) (bool, error) {
 	source, _, err := h.resolveSource(remote, origin)
 	if err == nil && source.NewFilter != nil {
 		_, err = source.NewFilter(nil, event.Mark{}).FindVerbatimEnd(h.store.ReadablePosition(origin))
 	}
 	if errors.Is(err, export.ErrFilterRequired) {
+		return true, nil
+	}
+	return false, err
+}
+
+// checkUnfilteredAccess returns an error unless the realm remote may read the unfiltered log of origin.
+func (h *linkHandler) checkUnfilteredAccess(remote, origin string) error {
+	isFiltered, err := h.isFiltered(remote, origin)
+	if isFiltered {
 		return fmt.Errorf("realm %q exports only a part of its log to realm %q, and does not supply the deleted events of a filtered copy", origin, remote)
 	}
 	return err
@@ -78,6 +97,9 @@ func (h *linkHandler) ServeDeleted(carried *link.Link, stream *mux.Stream) {
 	}
 	defer release()
 	peercall.AnswerCall(stream, maxDeletedReadBytes, func(request []byte) ([]byte, error) {
+		if machine.IsPermitRequest(request) {
+			return h.store.ServePermitRequest(carried.ID.Realm, request, func(origin string) (bool, error) { return h.isFiltered(carried.ID.Realm, origin) })
+		}
 		response, err := h.store.View().ServeUplinkRequest(request, func(origin string) error { return h.checkUnfilteredAccess(carried.ID.Realm, origin) })
 		if machine.IsBlocked(err) {
 			err = peercall.MarkTransient(err)

@@ -8,7 +8,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/export"
 	"github.com/kolvana/realmlog/internal/log/transfer"
 	"github.com/kolvana/realmlog/internal/shipping/replica"
@@ -24,7 +23,7 @@ const (
 // recordExports commits the plans of the exporter, one at a time, whenever a log has grown.
 func (s *Shipper) recordExports(ctx context.Context) {
 	isLeader, warning := false, rate.Sometimes{Interval: time.Minute}
-	lateStepEnded := s.exporter.EnableBackgroundSteps(s.tasks.Go)
+	stepEnded := s.exporter.EnableBackgroundSteps(s.tasks.Go)
 	hasWork := func() bool {
 		status := s.store.Consensus().Status()
 		isLeader = status.State == api.StateLeader
@@ -43,10 +42,14 @@ func (s *Shipper) recordExports(ctx context.Context) {
 		select {
 		case <-logChanged:
 		case <-viewChanged:
-		case <-lateStepEnded:
+		case <-stepEnded:
+			continue
 		case <-ctx.Done():
 		}
-		if notify.Sleep(ctx, exportPlanPause) != nil {
+		select {
+		case <-time.After(exportPlanPause):
+		case <-stepEnded:
+		case <-ctx.Done():
 			return
 		}
 	}
@@ -68,15 +71,13 @@ func (h *linkHandler) restrictSource(source *transfer.Source, origin, remote str
 	if origin != h.config.Realm {
 		h.mirrors.AddOrigin(origin)
 		relayed = h.mirrors.FindMirror(origin).Mirror
-	} else if h.exporter.IsUnfiltered(remote) {
-		slog.Warn("a realm gets the whole log until it and this realm have format version 2", "remote_realm", remote)
 	}
 	return h.exporter.RestrictSource(source, relayed, remote, func(request api.StreamAppend) { go h.commitExportRecords(h.ctx, request) })
 }
 
 // isMirrorFiltered considers only the indexed events, so that the status never waits for a backlog.
 func (s *Shipper) isMirrorFiltered(status api.MirrorStatus) bool {
-	if !s.policy.IsUpstream(status.Realm) {
+	if !s.policy.IsUpstream(status.Realm) || s.policy.IsStandbyCopy(status.Realm) {
 		return false
 	}
 	mirror, _ := s.store.View().OpenSnapshot(status.Realm)

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
 )
 
@@ -30,7 +29,7 @@ func (s *Shipper) CheckDisconnected(ctx context.Context, request api.FenceReques
 		return nil
 	}
 	isConnected := func() bool {
-		_, found := s.view.Load().MapConnectedLinks()[realm]
+		_, found := s.view.Load().FindConnectedLink(realm)
 		return found
 	}
 	waitUntil := func(timeout time.Duration, condition func() bool) bool {
@@ -51,6 +50,5 @@ func (s *Shipper) CheckDisconnected(ctx context.Context, request api.FenceReques
 func (s *Shipper) knowsAllLinks() bool {
 	view, status := s.view.Load(), s.store.Consensus().Status()
 	quorum := plan.NewQuorum(status.Members, status.Epochs, nil)
-	// A report of format.V1 does not say which members its node reaches.
-	return view.SeesMajority(quorum) && (s.store.FormatVersion() < format.V2 || view.LacksOnlyUnreachable())
+	return view.SeesMajority(quorum) && view.LacksOnlyUnreachable()
 }

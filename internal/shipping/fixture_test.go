@@ -15,6 +15,7 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/socket"
 	"github.com/kolvana/realmlog/internal/base/vfs"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
 	"github.com/kolvana/realmlog/internal/shipping/replica"
 	"github.com/kolvana/realmlog/internal/store"
 	"github.com/kolvana/realmlog/internal/transport"
@@ -48,7 +49,8 @@ func startRealm(t *testing.T, config Config, wrapSocket func(net.Conn) net.Conn)
 	config.Node, config.Peers, config.Links, config.AcceptsLinks = identity.Node, &transport.Endpoint{Local: identity}, links, true
 	config.FS, config.Directory = cmp.Or[vfs.FS](config.FS, vfs.NewMemory()), "/data"
 	config.Store, err = store.Open(store.Config{
-		FS: config.FS, Directory: config.Directory, Realm: config.Realm, Node: config.Node, Network: config.Peers,
+		RetentionPolicy: model.RetentionPolicy{},
+		FS:              config.FS, Directory: config.Directory, Realm: config.Realm, Node: config.Node, Network: config.Peers,
 		Members: []api.Member{{Name: config.Node, PeerAddress: listener.Addr().String()}},
 	})
 	require.NoError(t, err)

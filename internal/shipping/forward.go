@@ -39,6 +39,10 @@ func refuseForward(code api.Code, format string, arguments ...any) forwardRespon
 	return forwardResponse{Error: api.Errorf(code, format, arguments...)}
 }
 
+func refuseSkipping(realm string, version format.Version) forwardResponse {
+	return refuseForward(api.CodeFailedPrecondition, `on_duplicate "skip" needs format version %d, but realm %q has version %d; upgrade its nodes`, format.V3, realm, version)
+}
+
 // forwarder passes appends toward their owner and never queues them. Each hop
 // answers with a refusal only if it has not sent the append, or the next hop
 // refused it. Every other failure is api.CodeOutcomeUnknown.
@@ -96,11 +100,10 @@ func (f *forwarder) runAdmitted(ctx context.Context, realm string, byteCount int
 // routeThroughRealm is routeRequest, which a peer runs instead if plan.View.FindRelayPeer returns one.
 func (f *forwarder) routeThroughRealm(ctx context.Context, request plan.ForwardRequest) forwardResponse {
 	view := f.view.Load()
-	if routes, _ := view.ChooseRoutes(&f.policy, &request); f.store.FormatVersion() >= format.V2 {
-		if peer := view.FindRelayPeer(routes); peer != "" {
-			request.Link = plan.LinkID{}
-			return f.sendRequest(ctx, peer, request)
-		}
+	routes, _ := view.ChooseRoutes(&f.policy, &request)
+	if peer := view.FindRelayPeer(routes); peer != "" {
+		request.Link = plan.LinkID{}
+		return f.sendRequest(ctx, peer, request)
 	}
 	return f.routeRequest(ctx, view, request)
 }
@@ -134,11 +137,6 @@ func (f *forwarder) tryRoutes(ctx context.Context, view *plan.View, request plan
 	routes, complete := view.ChooseRoutes(&f.policy, &request)
 	var refusals plan.Refusals
 	for _, route := range routes {
-		if route.Format < format.V2 {
-			if refusal := f.findLostExpectation(request.Appends); refusal != nil {
-				return forwardResponse{Error: refusal}
-			}
-		}
 		request.Link = route.LinkID
 		response := f.sendRequest(ctx, route.Node, request)
 		ownerAnswered := response.Error == nil || route.Realm == owner && response.Error.Code != api.CodeOwnerUnreachable
@@ -157,20 +155,6 @@ func (f *forwarder) tryRoutes(ctx context.Context, view *plan.View, request plan
 	return forwardResponse{Error: refusals.Err()}
 }
 
-// findLostExpectation checks expected histories against the local mirror, because a link of format version 1 does not carry them.
-func (f *forwarder) findLostExpectation(appends []api.StreamAppend) *api.Error {
-	for _, part := range appends {
-		if part.ExpectedVersion < 0 || part.ExpectedVersion == api.StreamEnd || part.ExpectedHistory == 0 {
-			continue
-		}
-		err := f.store.View().CheckStreamStart(api.ReadStreamRequest{Stream: part.Stream, From: new(part.ExpectedVersion + 1), History: part.ExpectedHistory, Stale: true})
-		if refusal, isAPIError := errors.AsType[*api.Error](err); isAPIError && refusal.Lost != nil {
-			return refusal
-		}
-	}
-	return nil
-}
-
 // sendRequest sends request over request.Link, which node carries.
 func (f *forwarder) sendRequest(ctx context.Context, node string, request plan.ForwardRequest) (response forwardResponse) {
 	var message []byte
@@ -180,8 +164,14 @@ func (f *forwarder) sendRequest(ctx context.Context, node string, request plan.F
 	watch := time.AfterFunc(lostRouteTimeout/2, func() { f.cancelWithoutRoute(ctx, cancel, node, request.Link) })
 	defer watch.Stop()
 	if node != f.config.Node {
+		if version := f.store.FormatVersion(); version < format.V3 && api.HasSkippingPart(request.Appends) {
+			return refuseSkipping(f.config.Realm, version)
+		}
 		message, err = f.peers.callPeer(ctx, node, kindForward, request.Encode(f.store.FormatVersion()), maxForwardMessageBytes)
 	} else if carried := f.links.findLink(request.Link); carried != nil {
+		if carried.Format < format.V3 && api.HasSkippingPart(request.Appends) {
+			return refuseSkipping(request.Link.Realm, carried.Format)
+		}
 		message, err = carried.Forward(ctx, request.Encode(carried.Format), maxForwardMessageBytes)
 	}
 	if errors.Is(err, mux.ErrNotSent) {

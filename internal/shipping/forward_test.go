@@ -83,7 +83,7 @@ func TestAppendTakesTheLinkThatHasReplacedTheOneInItsView(t *testing.T) {
 	site := startRealm(t, Config{Realm: "site", Uplinks: []Uplink{hq.makeUplink()}}, nil)
 	site.waitForMirror(hq)
 	earlier := *site.view.Load().Local
-	earlier.Links = []plan.LinkReport{{LinkID: plan.LinkID{Realm: "hq", Dialed: true, Serial: 1}, Open: true}}
+	earlier.Links = []*plan.LinkReport{{LinkID: plan.LinkID{Realm: "hq", Dialed: true, Serial: 1}, Open: true}}
 	response := site.forwarder.routeRequest(t.Context(), plan.NewView(&earlier, nil), plan.ForwardRequest{Appends: makeAppend("hq/inbox", 1, 1)})
 	require.Nil(t, response.Error)
 }

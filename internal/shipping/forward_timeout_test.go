@@ -46,8 +46,8 @@ func TestForwardedAppendEndsOnlyIfAWorkingLinkHasReplacedItsLink(t *testing.T) {
 			t.Run(name+"/"+sender, func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
 					shipper := &Shipper{config: Config{Node: sender}}
-					shipper.view.Store(plan.NewView(&plan.Report{Node: "carrier", HasQuorum: true, Links: []plan.LinkReport{{LinkID: used, Open: true}}},
-						[]*plan.Report{{Node: "peer", HasQuorum: true, Links: []plan.LinkReport{c.otherLink}}}))
+					shipper.view.Store(plan.NewView(&plan.Report{Node: "carrier", HasQuorum: true, Links: []*plan.LinkReport{{LinkID: used, Open: true}}},
+						[]*plan.Report{{Node: "peer", HasQuorum: true, Links: []*plan.LinkReport{&c.otherLink}}}))
 					ctx, cancel := context.WithCancel(t.Context())
 					defer cancel()
 					go newForwarder(shipper).cancelWithoutRoute(ctx, cancel, "carrier", used)

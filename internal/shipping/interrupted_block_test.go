@@ -5,7 +5,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/kolvana/realmlog/internal/base/knownissue"
+	"github.com/stretchr/testify/require"
+
 	"github.com/kolvana/realmlog/internal/shipping/replica"
 )
 
@@ -27,7 +28,7 @@ func (s *limitedSocket) Write(data []byte) (int, error) {
 	return s.Conn.Write(data)
 }
 
-func TestKnownIssueInterruptedBlockContinuesOverTheNextLink(t *testing.T) {
+func TestInterruptedBlockContinuesOverTheNextLink(t *testing.T) {
 	t.Parallel()
 	const eventBytes, linkCount = 800 << 10, 5
 	var closeCount atomic.Int64
@@ -43,5 +44,5 @@ func TestKnownIssueInterruptedBlockContinuesOverTheNextLink(t *testing.T) {
 		return replica.ReadOrigin(hq.store, "site").Watermark.Position == site.store.OwnLog().End()
 	}
 	waitUntil(t, func() bool { return isMirrored() || closeCount.Load() >= linkCount })
-	knownissue.ExpectFailure(t, isMirrored(), "links that each carry three quarters of a block never ship it")
+	require.True(t, isMirrored(), "links that each carry three quarters of a block must ship it")
 }

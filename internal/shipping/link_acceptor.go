@@ -11,21 +11,38 @@ import (
 )
 
 func (l *linkSet) acceptLinks() {
-	acceptor := &link.Acceptor{Admit: l.admitRealm, RealmFormat: l.selectAcceptedFormat, Serve: l.serveAccepted}
+	acceptor := &link.Acceptor{Admit: l.admitRealm, RealmFormat: l.selectAcceptedFormat, BuildClaim: l.shipper.buildClaim, Serve: l.serveAccepted}
 	acceptor.Register(l.shipper.config.Links)
+	if l.shipper.policy.HasStandby() {
+		l.shipper.config.Links.Handle(link.ClaimChannel, l.shipper.serveClaims)
+	}
 }
 
 func (l *linkSet) admitRealm(realm string) error {
-	if search := l.search.Load(); search != nil && !search.isIgnored(realm) {
+	if search := l.search.Load(); search != nil && (search.NeedsClock || !search.isIgnored(realm)) {
 		return nil
 	}
-	if l.admitDial(realm) && !l.shipper.exporter.AwaitsPolicy() && l.shipper.awaitCommittedEvents(context.Background()) == nil {
+	if err := l.checkFence(realm); err != nil {
+		return err
+	}
+	if err := l.shipper.store.View().CheckOriginLimit(realm); err != nil {
+		return err
+	}
+	if l.admitDial(realm) && !l.shipper.exporter.AwaitsPolicy() && l.shipper.awaitCommittedEvents(context.Background()) == nil && l.shipper.loadDirectory() == nil {
 		return nil
 	}
 	if !l.shipper.store.Consensus().Status().Bootstrapped {
 		l.refusedRealms.Store(realm, true)
 	}
 	return fmt.Errorf("node %s is not ready", l.shipper.config.Node)
+}
+
+// checkFence returns an error if the local realm is fenced, unless realm is the standby that completes the handover.
+func (l *linkSet) checkFence(realm string) error {
+	if l.shipper.policy.IsOwnStandby(realm) {
+		return nil
+	}
+	return l.shipper.store.View().CheckNotSuperseded()
 }
 
 func (l *linkSet) admitDial(realm string) bool {

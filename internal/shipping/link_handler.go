@@ -7,13 +7,15 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/background"
 	"github.com/kolvana/realmlog/internal/base/notify"
-	"github.com/kolvana/realmlog/internal/log/history"
+	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/log/transfer"
+	"github.com/kolvana/realmlog/internal/priority"
 	"github.com/kolvana/realmlog/internal/shipping/link"
 	"github.com/kolvana/realmlog/internal/shipping/mirroring"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
@@ -42,8 +44,11 @@ type linkHandler struct {
 	// relayedContacts is what Advertise last returned, at relayedAt.
 	relayedContacts []plan.Contact
 	relayedAt       time.Time
-	fenceWarning    sync.Once
-	clock           linkClock
+	// advertised is nil unless the link has a priorityReceiver.
+	advertised    chan struct{}
+	priorityShare priority.Share
+	fenceWarning  sync.Once
+	clock         linkClock
 }
 
 func (h *linkHandler) Advertise(carried *link.Link) plan.Advertisement {
@@ -54,29 +59,29 @@ func (h *linkHandler) Advertise(carried *link.Link) plan.Advertisement {
 	}
 	advertisement := h.describeLink(carried).BuildAdvertisement(h.store, &h.policy, h.view.Load())
 	advertisement.Incarnation, advertisement.ReadsThroughUplink = h.incarnation, h.store.View().ReadsThroughUplink()
-	if origin, _ := h.store.Origin(carried.ID.Realm); advertisement.Confirmed > 0 {
+	// A realm of format version 2 would take the mark for a permit to delete.
+	if origin, _ := h.store.Origin(carried.ID.Realm); advertisement.Confirmed > 0 && carried.Format >= format.V3 {
 		advertisement.Archived = h.store.View().ArchivedLog(origin.LogName()).Mark
-	}
-	if !carried.ID.Dialed {
-		for index := range advertisement.Offers {
-			offer := &advertisement.Offers[index]
-			offer.Archived = h.store.FindArchivedPrefix(offer.Origin, history.DeriveID(h.incarnation))
-		}
 	}
 	if advertisement.MirrorEnd > 0 && h.policy.IsUpstream(carried.ID.Realm) {
 		// After another error, resolveSource fails too.
 		advertisement.IsMirrorFiltered = api.CodeOf(h.store.View().CheckRestorable(carried.ID.Realm)) == api.CodeFailedPrecondition
 	}
+	advertisement.RelayedMirrors = h.listReturnableMirrors(carried, &advertisement)
 	var contacts []plan.Contact
 	for _, relayed := range advertisement.Offers[1:] {
 		if contact, found := h.status.findOriginContact(relayed.Origin); found {
 			contacts = append(contacts, contact)
 		}
 	}
-	if time.Since(h.relayedAt) >= relayedContactResolution || !slices.EqualFunc(contacts, h.relayedContacts, func(a, b plan.Contact) bool { return a.End == b.End }) {
+	if time.Since(h.relayedAt) >= relayedContactResolution || h.policy.IsOwnStandby(carried.ID.Realm) || !slices.EqualFunc(contacts, h.relayedContacts, func(a, b plan.Contact) bool { return a.End == b.End }) {
 		h.relayedContacts, h.relayedAt = contacts, time.Now()
 	}
 	advertisement.Contacts = h.relayedContacts
+	if h.view.Load().IsLargeFleet() && !carried.ID.Dialed && carried.Format >= format.V3 {
+		advertisement.Interval = plan.ReportInterval
+	}
+	advertisement.IsStandbyLinked = h.isStandbyLinked()
 	if advertisement.HasQuorum {
 		advertisement.Clock = h.advertiseClock()
 	}
@@ -85,20 +90,32 @@ func (h *linkHandler) Advertise(carried *link.Link) plan.Advertisement {
 
 func (h *linkHandler) HandleChange(carried *link.Link) {
 	h.mirrors.AddOrigin(carried.ID.Realm)
+	h.addOfferedOrigins(carried)
 	h.recordContact(carried)
+	notify.Signal(h.advertised)
 	h.observeClock(carried)
 	if h.isFenced(carried) {
 		h.fenceWarning.Do(func() {
 			slog.Warn("cannot copy a mirror over this link", "origin", carried.ID.Realm, "remote_node", carried.Remote.Node, "error", mirroring.ErrFenced)
 		})
 	}
-	h.requestStep()
+	h.mirrors.MarkOrigin(carried.ID.Realm)
+}
+
+// addOfferedOrigins starts the mirrors that plan.AllOrigins selects.
+func (h *linkHandler) addOfferedOrigins(carried *link.Link) {
+	if advertisement := carried.Advertisement(); advertisement != nil && carried.ID.Dialed {
+		for _, offer := range advertisement.Offers {
+			if h.policy.MayShip(carried.ID.Realm, offer.Origin) {
+				h.mirrors.AddOrigin(offer.Origin)
+			}
+		}
+	}
 }
 
 func (h *linkHandler) HandleMove(carried *link.Link, node string) {
 	uplink := h.policy.FindUplink(carried.ID.Realm)
-	// The configuration does not say which address is that of node. The others fail their handshake.
-	for _, address := range uplink.Addresses {
+	for _, address := range h.links.findAddressBook(uplink.Realm).TakeMoveAddresses(node, slices.Concat(uplink.Addresses, uplink.StandbyAddresses)) {
 		h.tasks.Go(func() {
 			h.links.dialLink(h.ctx, dialRequest{uplink: uplink, address: address, replaced: carried, node: node})
 		})
@@ -112,14 +129,23 @@ func (h *linkHandler) ServeForward(ctx context.Context, carried *link.Link, stre
 func (h *linkHandler) ServeTransfer(ctx context.Context, carried *link.Link, stream *mux.Stream) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	// A promotion loses what the standby lacks of the own log, so that transfer precedes those of the mirrors.
+	var isCritical atomic.Bool
+	selectClass := func() background.Class {
+		if isCritical.Load() {
+			return background.CriticalTransfer
+		}
+		return background.CatchUp
+	}
 	options := transfer.ServeOptions{TailDelay: downloadTailDelay, Pace: func(ctx context.Context, byteCount int) error {
-		return h.store.Scheduler().Pace(ctx, background.CatchUp, byteCount)
+		return h.store.Scheduler().Pace(ctx, selectClass(), byteCount)
 	}}
-	options.Schedule = func(step func() (int, error)) error { return h.store.Scheduler().Run(ctx, background.CatchUp, step) }
+	options.Schedule = func(step func() (int, error)) error { return h.store.Scheduler().Run(ctx, selectClass(), step) }
 	if carried.ID.Dialed {
 		options.TailDelay = uploadTailDelay
 	}
 	err := transfer.Serve(ctx, stream, func(origin string) (transfer.Source, error) {
+		isCritical.Store(origin == h.config.Realm && h.policy.IsOwnStandby(carried.ID.Realm))
 		if origin != h.config.Realm {
 			go h.cancelOnNewGeneration(ctx, replica.ReadOrigin(h.store, origin), cancel)
 		}
@@ -130,8 +156,9 @@ func (h *linkHandler) ServeTransfer(ctx context.Context, carried *link.Link, str
 }
 
 func (h *linkHandler) resolveSource(remote, origin string) (source transfer.Source, lineage store.Lineage, err error) {
-	// A realm that is being restored reads its own log.
-	if origin != remote && !h.policy.MayRead(remote, origin) {
+	// A realm that is being restored reads its own log, and those that it has relayed.
+	isReturned := origin == remote || h.policy.MayShip(remote, origin)
+	if !isReturned && !h.policy.MayRead(remote, origin) {
 		return source, nil, fmt.Errorf("the relays of realm %q do not allow realm %q to read %.80q", h.config.Realm, remote, origin)
 	}
 	if _, found := h.store.Origin(origin); !found && origin != h.config.Realm {
@@ -141,7 +168,7 @@ func (h *linkHandler) resolveSource(remote, origin string) (source transfer.Sour
 		return source, nil, peercall.MarkTransient(fmt.Errorf("node %q is recovering", h.config.Node))
 	}
 	source, err = h.store.Source(origin)
-	if err == nil && origin == remote {
+	if err == nil && (origin == remote || !h.policy.MayRead(remote, origin)) {
 		err = h.store.View().CheckRestorable(origin)
 	} else if err == nil {
 		err = h.restrictSource(&source, origin, remote)

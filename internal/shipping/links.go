@@ -22,11 +22,17 @@ type linkSet struct {
 	shipper *Shipper
 	mutex   sync.Mutex
 	// links is replaced, never modified.
-	links    []*link.Link
+	links []*link.Link
+	// byRealm has the same links. Its slices are replaced, never modified.
+	byRealm  map[string][]*link.Link
 	stopped  bool
 	admitter plan.Admitter
+	// uplinkClosedAt is when a link that this node had dialed last ended.
+	uplinkClosedAt time.Time
 	// warnedAt has, by realm, when a failed dial was last logged.
 	warnedAt sync.Map
+	// addressBooks has the *plan.AddressBook of each uplink by realm.
+	addressBooks sync.Map
 	// search is the running search of a restore, which takes the accepted links.
 	search atomic.Pointer[copySearch]
 	// refusedRealms has the names of the realms that dialed while the local realm was not bootstrapped.
@@ -43,6 +49,8 @@ type dialRequest struct {
 	// replaced and node are set if the other end of replaced asked for a move to node.
 	replaced *link.Link
 	node     string
+	// probedBeside, if set, is a working link to the other data centre. The attempt is kept only if it supersedes that.
+	probedBeside *link.Link
 }
 
 func (l *linkSet) list() []*link.Link {
@@ -51,13 +59,31 @@ func (l *linkSet) list() []*link.Link {
 	return l.links
 }
 
+// isUplinkReopening reports whether an uplink of this node has ended so recently that another may still replace it.
+func (l *linkSet) isUplinkReopening() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return time.Since(l.uplinkClosedAt) < lostRouteTimeout
+}
+
+func (l *linkSet) listLinksTo(realm string) []*link.Link {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.byRealm[realm]
+}
+
 func (l *linkSet) findLink(id plan.LinkID) *link.Link {
-	for _, carried := range l.list() {
+	for _, carried := range l.listLinksTo(id.Realm) {
 		if carried.ID == id {
 			return carried
 		}
 	}
 	return nil
+}
+
+func (l *linkSet) findAddressBook(realm string) *plan.AddressBook {
+	book, _ := l.addressBooks.LoadOrStore(realm, &plan.AddressBook{})
+	return book.(*plan.AddressBook)
 }
 
 func (l *linkSet) dialLink(ctx context.Context, request dialRequest) {
@@ -71,11 +97,19 @@ func (l *linkSet) dialLink(ctx context.Context, request dialRequest) {
 		}
 		return
 	}
+	if !l.shipper.checkClaim(ctx, request, attempt.Claim) {
+		attempt.Close()
+		return
+	}
 	if l.shipper.view.Load().Local.HasQuorum {
 		_ = l.shipper.awaitCommittedEvents(ctx) // A node that cannot catch up may be the only one with a route.
 	}
 	if adopted := l.adoptAttempt(attempt, request); adopted != nil {
 		l.warnedAt.Delete(realm)
+		l.findAddressBook(realm).RecordLink(adopted.Remote.Node, request.address)
+		if len(request.uplink.StandbyAddresses) > 0 || len(adopted.Claim.Proof) > 0 {
+			l.shipper.tasks.Go(func() { l.shipper.probeOtherDataCentre(ctx, adopted, request) })
+		}
 		l.runLink(ctx, adopted)
 	} else {
 		attempt.Close()
@@ -95,10 +129,11 @@ func (l *linkSet) adoptAttempt(attempt *link.Attempt, request dialRequest) *link
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	realm, view := request.uplink.Realm, l.shipper.view.Load()
-	needed := view.NeedsLink(realm) || request.replaced != nil && !request.replaced.IsRetired()
+	needed := view.NeedsLink(realm) || request.replaced != nil && !request.replaced.IsRetired() ||
+		request.probedBeside != nil && l.isSuperseded(request.probedBeside)
 	// The view does not yet show a link that was adopted since the last step.
-	if !needed || slices.ContainsFunc(l.links, func(carried *link.Link) bool {
-		return carried.ID.Realm == realm && carried.ID.Dialed && carried != request.replaced && !carried.IsRetired() && !carried.IsSuspect()
+	if !needed || slices.ContainsFunc(l.byRealm[realm], func(carried *link.Link) bool {
+		return carried.ID.Dialed && carried != request.replaced && !carried.IsRetired() && !carried.IsSuspect() && !l.isSuperseded(carried)
 	}) {
 		return nil
 	}
@@ -109,37 +144,51 @@ func (l *linkSet) adoptAttempt(attempt *link.Attempt, request dialRequest) *link
 
 func (l *linkSet) addLocked(added *link.Link) {
 	l.links = append(slices.Clip(l.links), added)
+	l.byRealm[added.ID.Realm] = append(slices.Clip(l.byRealm[added.ID.Realm]), added)
 	if l.stopped {
 		added.Retire()
 	}
-	l.shipper.requestStep()
+	l.shipper.mirrors.MarkOrigin(added.ID.Realm)
 }
 
 func (l *linkSet) runLink(ctx context.Context, carried *link.Link) {
 	logger := slog.With("remote_realm", carried.Remote.Realm, "remote_node", carried.Remote.Node)
 	logger.Info("link opened")
-	err := carried.Run(ctx, &linkHandler{Shipper: l.shipper, ctx: ctx})
+	handler := &linkHandler{Shipper: l.shipper, ctx: ctx}
+	defer handler.startPriorityReceiver(carried)()
+	l.shipper.attachDirectory(carried)
+	err := carried.Run(ctx, handler)
 	logger.Info("link closed", "cause", err)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.links = slices.DeleteFunc(slices.Clone(l.links), func(other *link.Link) bool { return other == carried })
+	if carried.ID.Dialed {
+		l.uplinkClosedAt = time.Now()
+	}
+	isClosed := func(other *link.Link) bool { return other == carried }
+	l.links = slices.DeleteFunc(slices.Clone(l.links), isClosed)
+	l.byRealm[carried.ID.Realm] = slices.DeleteFunc(slices.Clone(l.byRealm[carried.ID.Realm]), isClosed)
 }
 
-func (l *linkSet) retireLinks(view *plan.View) {
-	for _, carried := range l.list() {
-		// The replacement negotiates with the realm's new format version.
-		if carried.Offered.Max != l.shipper.store.FormatVersion() {
-			carried.Retire()
+// retireLinks examines the links to the realms of dirty.
+func (l *linkSet) retireLinks(view *plan.View, dirty []plan.Origin) {
+	version := l.shipper.store.FormatVersion()
+	for _, origin := range dirty {
+		for _, carried := range l.listLinksTo(origin.Realm) {
+			isReported := slices.ContainsFunc(view.Local.ListLinks(origin.Realm), func(reported *plan.LinkReport) bool { return reported.LinkID == carried.ID })
+			// The replacement negotiates with the realm's new format version.
+			if carried.Offered.Max != version || l.isSuperseded(carried) || isReported && l.shouldClose(view, carried.ID) {
+				carried.Retire()
+			}
 		}
 	}
-	for _, reported := range view.Local.Links {
-		if !l.shouldClose(view, reported.LinkID) {
-			continue
-		}
-		if carried := l.findLink(reported.LinkID); carried != nil {
-			carried.Retire()
-		}
+}
+
+// isSuperseded reports whether a promotion has ended the history at either end of carried.
+func (l *linkSet) isSuperseded(carried *link.Link) bool {
+	if !carried.ID.Dialed {
+		return l.checkFence(carried.ID.Realm) != nil
 	}
+	return replica.ReadOrigin(l.shipper.store, carried.ID.Realm).Promotion.Lineage.Supersedes(carried.Claim.History)
 }
 
 func (l *linkSet) requestMove(move plan.Move) {
@@ -158,8 +207,8 @@ func (l *linkSet) shutDown() {
 	}
 }
 
-func (l *linkSet) buildReports(hasQuorum bool) (reports []plan.LinkReport) {
-	for _, carried := range l.list() {
+func (l *linkSet) buildReports(realm string, hasQuorum bool) (reports []plan.LinkReport) {
+	for _, carried := range l.listLinksTo(realm) {
 		if !carried.IsRetired() {
 			reports = append(reports, l.shipper.describeLink(carried).BuildReport(l.shipper.store, &l.shipper.policy, hasQuorum))
 		}
@@ -169,8 +218,8 @@ func (l *linkSet) buildReports(hasQuorum bool) (reports []plan.LinkReport) {
 
 func (s *Shipper) describeLink(carried *link.Link) replica.Link {
 	return replica.Link{
-		LinkID: carried.ID, Format: carried.Format, RemoteNode: carried.Remote.Node, Suspect: carried.IsSuspect(),
-		Mirrors: carried.Mirrors, Received: carried.Advertisement(), Age: time.Since(carried.OpenedAt),
+		LinkID: carried.ID, Format: carried.Format, RemoteNode: carried.Remote.Node, Suspect: carried.IsSuspect(), IsStandby: s.policy.IsOwnStandby(carried.ID.Realm),
+		Mirrors: carried.Mirrors, Received: carried.Advertisement(),
 		HasConflict: func(origin string, generation uint64) bool {
 			mirror := s.mirrors.FindMirror(origin)
 			return mirror != nil && mirror.HasConflict(carried.ID, generation)

@@ -27,6 +27,10 @@ const (
 	kindGossip mux.Kind = iota + 1
 	kindForward
 	kindHealth
+	// kindWatermarks needs format.V3.
+	kindWatermarks
+	kindDirectory
+	kindFailover
 )
 
 // peerSet connects a node to each of its peers. A node receives a peer's reports
@@ -37,8 +41,8 @@ type peerSet struct {
 	mutex   sync.Mutex
 	peers   map[string]*peer
 
-	gossip        atomic.Pointer[[]byte]
-	gossipChanged notify.Broadcaster
+	publication        atomic.Pointer[plan.Publication]
+	publicationChanged notify.Broadcaster
 	// paddedBytes is the last result of plan.Padder.
 	paddedBytes atomic.Int64
 }
@@ -130,6 +134,11 @@ func (p *peerSet) receiveGossip(ctx context.Context, followed *peer) error {
 	if err != nil {
 		return err
 	}
+	p.shipper.tasks.Go(func() {
+		if records, err := session.Open(kindDirectory); err == nil {
+			p.shipper.exchangeWithPeer(ctx, conn.Remote, records)
+		}
+	})
 	for {
 		message, err := stream.ReadMessage(maxGossipBytes)
 		if err != nil {
@@ -141,37 +150,62 @@ func (p *peerSet) receiveGossip(ctx context.Context, followed *peer) error {
 		}
 		timeout.Reset(plan.ReportTimeout)
 		gossip.Node = conn.Remote.Node
-		for index := range gossip.Mirrors {
-			p.shipper.mirrors.AddOrigin(gossip.Mirrors[index].Origin)
+		previous := followed.report.Load()
+		report, err := gossip.BuildReport(previous)
+		if err != nil {
+			return err
 		}
 		p.shipper.status.mergeContacts(p.shipper.readRealmClock(), gossip.Contacts)
-		followed.report.Store(&gossip.Report)
-		p.shipper.requestStep()
+		followed.report.Store(report)
+		// The report of an idle peer can wait for the next periodic step.
+		if !gossip.IsDelta || gossip.HasItems() || !report.HasQuorum || !report.HasStateOf(previous) || report.Pacing != previous.Pacing {
+			p.shipper.requestStep()
+		}
 	}
 }
 
-// publishGossip replaces the message for the peers. A slow peer skips to the latest.
-func (p *peerSet) publishGossip(message []byte) {
-	p.gossip.Store(&message)
-	p.gossipChanged.Broadcast()
+// publish replaces what the peers are told. A slow peer skips to the latest.
+func (p *peerSet) publish(publication *plan.Publication) {
+	p.publication.Store(publication)
+	p.publicationChanged.Broadcast()
 }
 
 func (p *peerSet) servePeer(ctx context.Context, conn *transport.Conn) {
 	_ = mux.NewSession(conn, mux.Options{}).Serve(ctx, map[mux.Kind]mux.Handler{
-		kindGossip:  p.sendGossip,
-		kindHealth:  p.shipper.health.servePeer,
-		kindForward: p.shipper.forwarder.servePeer,
+		kindGossip:     func(ctx context.Context, stream *mux.Stream) { p.sendGossip(ctx, conn.Remote.Node, stream) },
+		kindDirectory:  func(ctx context.Context, stream *mux.Stream) { p.shipper.exchangeWithPeer(ctx, conn.Remote, stream) },
+		kindHealth:     p.shipper.health.servePeer,
+		kindWatermarks: p.shipper.serveWatermarks,
+		kindFailover:   p.shipper.relayFailoverCall,
+		kindForward:    p.shipper.forwarder.servePeer,
 	})
 }
 
-func (p *peerSet) sendGossip(ctx context.Context, stream *mux.Stream) {
+func (p *peerSet) sendGossip(ctx context.Context, peerName string, stream *mux.Stream) {
+	publisher := plan.Publisher{Peer: peerName}
 	var paddedAt time.Time
-	_ = p.gossipChanged.WaitUntil(ctx, func() (failed bool) {
-		message := p.gossip.Load()
-		if message != nil && time.Since(paddedAt) >= plan.ReportInterval {
-			message, paddedAt = new(plan.PadGossip(*message, int(p.paddedBytes.Load()))), time.Now()
+	var contactsRevision uint64
+	_ = p.publicationChanged.WaitUntil(ctx, func() (failed bool) {
+		publication := p.publication.Load()
+		if publication == nil {
+			return false
 		}
-		return message != nil && stream.WriteMessage(*message) != nil
+		gossip, isFlush := publisher.Step(publication)
+		if gossip == nil {
+			return false
+		}
+		// A new link causes a flush. So its contact precedes its events, and no node takes a mirror that is catching up for a complete one.
+		if isFlush {
+			gossip.Contacts, contactsRevision = p.shipper.status.listContactsAfter(contactsRevision)
+		}
+		if isFlush && (paddedAt.IsZero() || p.shipper.view.Load().HearsMoreThan(peerName)) {
+			gossip.Contacts = p.shipper.status.listContacts()
+		}
+		message := gossip.Encode(publication.Version)
+		if time.Since(paddedAt) >= plan.ReportInterval {
+			message, paddedAt = plan.PadGossip(message, int(p.paddedBytes.Load())), time.Now()
+		}
+		return stream.WriteMessage(message) != nil
 	})
 }
 

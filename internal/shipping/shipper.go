@@ -14,6 +14,8 @@ import (
 	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/budget"
+	"github.com/kolvana/realmlog/internal/directory"
+	"github.com/kolvana/realmlog/internal/shipping/link"
 	"github.com/kolvana/realmlog/internal/shipping/mirroring"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
 	"github.com/kolvana/realmlog/internal/shipping/replica"
@@ -44,10 +46,19 @@ type Config struct {
 	Uplinks      []Uplink
 	Relays       []Relay
 	Exports      api.PrefixRules
+	Failover     plan.Failover
+	// Notary is required with Failover, and with an uplink that has it.
+	Notary Notary
+	// Records, if set, is exchanged with peers and over links.
+	Records *directory.Directory
 	// MinPlacedEvents is as in plan.CopysetPlanner.
 	MinPlacedEvents api.Position
 	// Health may be nil in a realm of one node, which then reports nothing.
 	Health HealthSource
+	// AwaitsResults, if set, reports whether a client waits for a build of realm. It is called only while that mirror lags.
+	AwaitsResults func(ctx context.Context, realm string) bool
+	// ServeChunk, if set, answers the FetchChunk of the realm remote.
+	ServeChunk func(ctx context.Context, remote string, request []byte) []byte
 	// AuthorizeForwarded, if set, is called at the owner of a forwarded append:
 	// for the realm of its client, and for each realm that relayed it.
 	AuthorizeForwarded func(sourceRealm string, appends []api.StreamAppend) error
@@ -71,6 +82,8 @@ type Shipper struct {
 	stepDue chan struct{}
 	// tasks counts every goroutine that Run waits for.
 	tasks sync.WaitGroup
+	// linkSettingMutex keeps an older link setting from replacing a newer one.
+	linkSettingMutex sync.Mutex
 
 	peers     *peerSet
 	links     *linkSet
@@ -78,6 +91,7 @@ type Shipper struct {
 	forwarder *forwarder
 	exporter  *replica.Exporter
 	status    *statusTable
+	lag       lagMeter
 	health    healthExchange
 }
 
@@ -88,19 +102,20 @@ func New(config Config) (*Shipper, error) {
 	}
 	s := &Shipper{
 		config: config, store: config.Store, stepDue: make(chan struct{}, 1),
-		policy: plan.Policy{Realm: config.Realm, Uplinks: config.Uplinks, Relays: config.Relays, Exports: config.Exports},
+		policy: plan.Policy{Realm: config.Realm, Uplinks: config.Uplinks, Relays: config.Relays, Exports: config.Exports, Failover: config.Failover},
 		status: newStatusTable(),
 	}
 	if err := errors.Join(s.policy.Validate(), s.loadContacts()); err != nil {
 		return nil, err
 	}
+	s.lag.CoveredAt = time.Now()
 	s.view.Store(plan.NewView(&plan.Report{Node: config.Node}, nil))
-	s.forwarder, s.peers, s.links = newForwarder(s), newPeerSet(s), &linkSet{shipper: s}
+	s.forwarder, s.peers, s.links = newForwarder(s), newPeerSet(s), &linkSet{shipper: s, byRealm: map[string][]*link.Link{}}
 	s.exporter = replica.NewExporter(&s.policy, config.AcceptsLinks, s.store.View)
 	s.mirrors = mirroring.NewSet(mirroring.Config{
 		Node: config.Node, Store: s.store, Policy: &s.policy, Exporter: s.exporter, MinPlacedEvents: config.MinPlacedEvents,
 		LoadView: s.view.Load, ViewChanged: &s.viewChanged, RequestStep: s.requestStep, Tasks: &s.tasks,
-		Peers: config.Peers, DialPeer: s.peers.dialPeer, FindLink: s.links.findLink,
+		Peers: config.Peers, DialPeer: s.peers.dialPeer, FindLink: s.links.findLink, CommitAtLeader: s.commitAtLeader,
 	})
 	for _, uplink := range config.Uplinks {
 		for _, origin := range uplink.ListOrigins() {
@@ -108,7 +123,14 @@ func New(config Config) (*Shipper, error) {
 		}
 	}
 	s.health.Shipper = s
-	s.store.SetUplink(store.Uplink{Call: s.callUplink, IsCarrier: s.isUplinkCarrier, FindHistory: s.findLinkedHistory})
+	uplink := store.Uplink{
+		Call: s.callUplink, IsCarrier: s.isUplinkCarrier, FindHistory: s.findLinkedHistory,
+		DialsRealm: func(realm string) bool { return s.policy.FindUplink(realm) != nil },
+	}
+	if s.policy.HasStandby() {
+		uplink.FindStandbyMark = s.findStandbyMark
+	}
+	s.store.SetUplink(uplink)
 	config.Peers.Handle(peerChannel, s.peers.servePeer)
 	if config.AcceptsLinks {
 		s.links.acceptLinks()
@@ -117,18 +139,26 @@ func New(config Config) (*Shipper, error) {
 }
 
 // Run ships until ctx is done, or returns the error of a failed sync.
-func (s *Shipper) Run(ctx context.Context) error {
+func (s *Shipper) Run(parent context.Context) error {
 	defer s.tasks.Wait()
 	defer s.links.shutDown()
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(parent)
 	defer cancel()
 	s.tasks.Go(func() { newCoordinator(s).run(ctx) })
 	s.tasks.Go(func() { s.recordExports(ctx) })
 	s.tasks.Go(func() { s.saveContacts(ctx) })
+	s.tasks.Go(func() { s.followLinkSettings(ctx) })
+	if s.policy.HasStandby() {
+		s.tasks.Go(func() { s.probeStandby(ctx) })
+	}
 	if s.config.Health != nil {
 		s.tasks.Go(func() { s.health.run(ctx) })
 	}
-	return s.mirrors.Run(ctx)
+	// The end of parent may close the store before it reaches ctx.
+	if err := s.mirrors.Run(ctx); parent.Err() == nil {
+		return err
+	}
+	return nil
 }
 
 // RemoveMember removes the member name once no mirror depends on it, as in mirroring.Set.
@@ -139,7 +169,7 @@ func (s *Shipper) RemoveMember(ctx context.Context, name string) error {
 // findLinkedHistory implements machine.Config.FindLinkedHistory.
 func (s *Shipper) findLinkedHistory(origin string, requested api.HistoryID) (latest api.HistoryID, isConfirmed bool) {
 	isConfirmed = s.historyRequests.RecordRequest(time.Now(), origin, requested)
-	if connected, found := s.view.Load().MapConnectedLinks()[origin]; found && !connected.Degraded {
+	if connected, found := s.view.Load().FindConnectedLink(origin); found && !connected.Degraded {
 		return connected.History, isConfirmed
 	}
 	return 0, false

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/shipping/link"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
 	"github.com/kolvana/realmlog/internal/shipping/replica"
+	"github.com/kolvana/realmlog/internal/store"
 )
 
 // statusTable has the figures behind Mirrors and Links that the store does not keep.
@@ -17,13 +17,23 @@ type statusTable struct {
 	mutex sync.Mutex
 	// origins has contacts over any route, and links those over a link of this realm.
 	origins, links plan.Contacts
-	meters         map[string]realmMeters
+	meters         map[string]*realmMeters
+	// recorded has, by remote realm, what the links of this node have told it. Each item has a new revision.
+	recorded map[string]recordedContacts
+	revision uint64
+	// hasNewPositions is true if an item of recorded has changed in more than its times since takeNewPositions.
+	hasNewPositions bool
+}
+
+type recordedContacts struct {
+	plan.ContactLists
+	revision uint64
 }
 
 type realmMeters struct{ mirrored, confirmed, backlog plan.RateMeter }
 
 func newStatusTable() *statusTable {
-	return &statusTable{origins: plan.Contacts{}, links: plan.Contacts{}, meters: map[string]realmMeters{}}
+	return &statusTable{origins: plan.Contacts{}, links: plan.Contacts{}, meters: map[string]*realmMeters{}, recorded: map[string]recordedContacts{}}
 }
 
 func (t *statusTable) mergeContacts(now time.Time, contacts plan.ContactLists) {
@@ -35,6 +45,46 @@ func (t *statusTable) mergeContacts(now time.Time, contacts plan.ContactLists) {
 	for _, contact := range contacts.Links {
 		t.links.Merge(now, contact)
 	}
+}
+
+// recordContacts takes what a link of this node to remote has told it.
+func (t *statusTable) recordContacts(now time.Time, remote string, contacts plan.ContactLists) {
+	t.mergeContacts(now, contacts)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	previous := t.recorded[remote]
+	t.hasNewPositions = t.hasNewPositions || !haveEqualPositions(previous.Origins, contacts.Origins) || !haveEqualPositions(previous.Links, contacts.Links)
+	t.revision++
+	t.recorded[remote] = recordedContacts{ContactLists: contacts, revision: t.revision}
+}
+
+func (t *statusTable) takeNewPositions() (found bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	found = t.hasNewPositions
+	t.hasNewPositions = false
+	return found
+}
+
+// listContactsAfter returns the arguments of recordContacts since an earlier call returned revision.
+func (t *statusTable) listContactsAfter(revision uint64) (contacts plan.ContactLists, nextRevision uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, recorded := range t.recorded {
+		if recorded.revision > revision {
+			contacts.Origins = append(contacts.Origins, recorded.Origins...)
+			contacts.Links = append(contacts.Links, recorded.Links...)
+		}
+	}
+	return contacts, t.revision
+}
+
+// readMeters requires mutex.
+func (t *statusTable) readMeters(realm string) *realmMeters {
+	if t.meters[realm] == nil {
+		t.meters[realm] = &realmMeters{}
+	}
+	return t.meters[realm]
 }
 
 func (t *statusTable) listContacts() plan.ContactLists {
@@ -62,7 +112,7 @@ func (s *Shipper) recordContact(carried *link.Link) {
 	}
 	origins := []plan.Contact{{Realm: remote, Time: now.Add(-carried.IdleTime())}}
 	for _, offer := range advertisement.Offers {
-		if offer.Origin == remote {
+		if offer.Origin == remote && !s.policy.IsOwnStandby(remote) {
 			origins[0].End = offer.End
 		}
 	}
@@ -74,57 +124,69 @@ func (s *Shipper) recordContact(carried *link.Link) {
 		}
 	}
 	links := []plan.Contact{{Realm: remote, Time: origins[0].Time, Confirmed: advertisement.Confirmed}}
-	s.status.mergeContacts(now, plan.ContactLists{Origins: origins, Links: links})
+	s.status.recordContacts(now, remote, plan.ContactLists{Origins: origins, Links: links})
 }
 
 func (s *Shipper) sampleStatus(now time.Time) {
 	for _, carried := range s.links.list() {
 		s.recordContact(carried)
 	}
-	end := s.store.OwnLog().End()
+	state := s.store.View()
+	s.status.mutex.Lock()
+	defer s.status.mutex.Unlock()
 	for _, mirror := range s.view.Load().Local.Mirrors {
-		s.status.mutex.Lock()
-		meters := s.status.meters[mirror.Origin]
+		meters, position := s.status.readMeters(mirror.Origin), mirror.Verified
+		if mirror.IsOutside {
+			origin, _ := state.Origin(mirror.Origin)
+			position = origin.Watermark.Position
+		}
 		// A figure that is not yet known must not count as 0.
-		if mirror.Verified > 0 {
-			meters.mirrored.Record(now, float64(mirror.Verified))
+		if position > 0 {
+			meters.mirrored.Record(now, float64(position))
 		}
 		if contact, found := s.status.links[mirror.Origin]; found {
 			meters.confirmed.Record(now, float64(contact.Confirmed))
-			meters.backlog.Record(now, float64(end)-float64(contact.Confirmed))
+			meters.backlog.Record(now, float64(state.Position())-float64(contact.Confirmed))
 		}
-		s.status.meters[mirror.Origin] = meters
-		s.status.mutex.Unlock()
 	}
 }
 
 // DeclareOrigin lists origin among the mirrors of this node before it has connected.
 func (s *Shipper) DeclareOrigin(origin string) {
 	s.mirrors.AddOrigin(origin)
-	s.requestStep()
 }
 
-// Mirrors returns the status of every mirror, sorted by realm.
-func (s *Shipper) Mirrors() []api.MirrorStatus {
+// ListMirrors returns the status of the mirrors that request selects, sorted by realm.
+func (s *Shipper) ListMirrors(request api.StatusRequest) (statuses []api.MirrorStatus, hasMore bool) {
 	// The coordinator adds a committed origin only in its next step, which a read barrier does not wait for.
 	s.mirrors.AddCommittedOrigins()
-	mirrors := s.mirrors.List()
-	statuses := make([]api.MirrorStatus, len(mirrors))
-	for index, mirror := range mirrors {
-		statuses[index], _ = s.Mirror(mirror.Origin)
+	for _, mirror := range s.mirrors.List() {
+		if !request.SelectsRealm(mirror.Origin) || s.policy.IsOwnStandby(mirror.Origin) {
+			continue
+		}
+		if hasMore = request.Limit > 0 && len(statuses) == request.Limit; hasMore {
+			break
+		}
+		status, _ := s.Mirror(mirror.Origin)
+		statuses = append(statuses, status)
 	}
-	s.health.setHealth(statuses)
-	return statuses
+	s.health.setHealth(statuses, request.Health)
+	return statuses, hasMore
 }
 
 // Mirror returns the status of the mirror of realm, and false if there is none.
 func (s *Shipper) Mirror(realm string) (api.MirrorStatus, bool) {
 	origin, found := s.store.Origin(realm)
 	mirror := s.mirrors.FindMirror(realm)
-	if !found && mirror == nil {
+	if !found && (mirror == nil || s.policy.IsOwnStandby(realm)) {
 		return api.MirrorStatus{}, false
 	}
-	status := api.MirrorStatus{Realm: realm, Position: s.store.ReadablePosition(realm), Fork: origin.Fork, Retired: s.store.View().IsRetired(realm)}
+	// If the mirror passes the priority events between the two reads, Position shows that.
+	priorityEnd := s.store.View().FindPriorityEnd(realm)
+	status := api.MirrorStatus{Realm: realm, PriorityPosition: priorityEnd, Position: s.readPosition(origin), Fork: origin.Fork, Retired: s.store.View().IsRetired(realm)}
+	if nodes := origin.Placement.Target().Nodes; len(nodes) > 0 {
+		status.Primary = nodes[0]
+	}
 	if duplicate, found := s.view.Load().FindDuplicate(realm); found && status.Fork == "" {
 		status.Fork = fmt.Sprintf("node %s of a second realm with this name (history %s) is ignored while the mirror continues; stop one of the two realms", duplicate.RemoteNode, duplicate.History)
 	}
@@ -142,10 +204,19 @@ func (s *Shipper) Mirror(realm string) (api.MirrorStatus, bool) {
 	if found {
 		status.LastContact = &contact.Time
 	}
-	meters := s.status.meters[realm]
+	meters := s.status.readMeters(realm)
 	status.SourcePosition = max(contact.End, origin.Watermark.Position, status.Position)
 	status.EventsPerSecond = max(0, meters.mirrored.Rate())
 	return status, true
+}
+
+// readPosition returns how much of origin this node can read. Outside the copyset, the report shows that without the mirror.
+func (s *Shipper) readPosition(origin store.Origin) api.Position {
+	report := s.view.Load().Local.FindMirror(origin.Realm)
+	if report != nil && report.IsOutside && report.Generation == origin.Generation && report.Epoch == origin.Placement.Epoch {
+		return origin.Watermark.Position
+	}
+	return s.store.ReadablePosition(origin.Realm)
 }
 
 // Links returns the status of each uplink and of each realm that dials this one, sorted by realm.
@@ -161,7 +232,7 @@ func (s *Shipper) Links() []api.LinkStatus {
 		if !found && s.policy.FindUplink(realm) == nil && (!s.config.AcceptsLinks || s.policy.IsRelayed(realm)) {
 			continue
 		}
-		meters := s.status.meters[realm]
+		meters := s.status.readMeters(realm)
 		status := api.LinkStatus{
 			Realm: realm, ConfirmedPosition: contact.Confirmed, RejectsHistory: rejectingRealms[realm],
 			Backlog: uint64(end - min(end, contact.Confirmed)), EventsPerSecond: max(0, meters.confirmed.Rate()),
@@ -172,7 +243,6 @@ func (s *Shipper) Links() []api.LinkStatus {
 		if carried, isConnected := connected[realm]; found && isConnected {
 			status.Connected, status.Node, status.RemoteNode = true, carried.Node, carried.RemoteNode
 			status.FormatVersion = int(carried.Format)
-			status.ExceedsExports = carried.Format < format.V2 && s.exporter.IsUnfiltered(realm)
 		}
 		if drainRate := -meters.backlog.Rate(); status.Backlog == 0 {
 			status.DrainSeconds = new(0.0)
@@ -186,16 +256,8 @@ func (s *Shipper) Links() []api.LinkStatus {
 	return statuses
 }
 
-// MapLinkSerials returns the highest plan.LinkID.Serial of the open links to each realm, including stalled ones.
-func (s *Shipper) MapLinkSerials() map[string]uint64 {
-	serials := make(map[string]uint64)
-	for carried := range s.view.Load().Links() {
-		if carried.Open {
-			serials[carried.Realm] = max(serials[carried.Realm], carried.Serial)
-		}
-	}
-	return serials
-}
+// CountLinkEvents is that of mirroring.Set.
+func (s *Shipper) CountLinkEvents() uint64 { return s.mirrors.CountLinkEvents() }
 
 // SetReachability fills in the Reachable and Serving fields of members.
 func (s *Shipper) SetReachability(members []api.Member) {

@@ -24,6 +24,11 @@ const (
 	// roundsPerCleanup is also the least count of intervals for which a replaced object stays, for a running restore.
 	roundsPerCleanup     = 10
 	maxArchiveRetryDelay = 5 * time.Second
+	maxCleanupDuration   = time.Minute
+	// maxUnbundledLogs have pieces whose keys name the log, and whose loss concerns only that.
+	maxUnbundledLogs = 8
+	// archiveLogConcurrency hides the round trips to the nodes that store the mirrors. Each log reads up to 1 MiB at a time.
+	archiveLogConcurrency = 16
 )
 
 // ArchiveConfig configures the archive. The zero value has none.
@@ -60,9 +65,9 @@ func (s *Store) newArchiveReader() *archive.Reader {
 	})
 }
 
-// findLeadingTerm returns the term in which this node leads, or 0.
+// findLeadingTerm returns the term in which this node leads a realm that is not fenced, or 0.
 func (s *Store) findLeadingTerm() uint64 {
-	if status := s.consensus.Status(); status.State == api.StateLeader && status.Confirmed {
+	if status := s.consensus.Status(); status.State == api.StateLeader && status.Confirmed && !s.IsSuperseded() {
 		return status.Term
 	}
 	return 0
@@ -78,6 +83,58 @@ func (s *Store) runArchiver(ctx context.Context) error {
 	return nil
 }
 
+// archiver writes to the archive during one term. The tail of the own log has a goroutine
+// of its own, so that neither a backlog of the mirrors nor a repair delays it.
+type archiver struct {
+	store  *Store
+	writer *archive.Writer
+	// nextGapSearch belongs to the goroutine of writer.
+	nextGapSearch time.Time
+	point, tail   uploadProgress
+}
+
+// uploadProgress is the outcome of a series of uploads.
+type uploadProgress struct {
+	mutex sync.Mutex
+	// coveredAt is when the last successful upload has started, or else the term.
+	coveredAt time.Time
+	err       error
+}
+
+// recordOutcome returns the delay until the next upload.
+func (p *uploadProgress) recordOutcome(ctx context.Context, start time.Time, interval time.Duration, err error) time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if err != nil && p.err == nil && ctx.Err() == nil {
+		slog.Warn("cannot write to the archive; retrying", "error", err)
+	}
+	if p.err = err; err != nil {
+		return min(interval, maxArchiveRetryDelay)
+	}
+	p.coveredAt = start
+	return interval
+}
+
+func (p *uploadProgress) readOutcome() (age time.Duration, _ error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return time.Since(p.coveredAt), p.err
+}
+
+func (s *Store) addArchiveStatus(view *machine.View, status *api.StorageStatus) {
+	status.Gaps = view.ListGaps()
+	running := s.archiver.Load()
+	if running == nil {
+		return
+	}
+	pointAge, pointErr := running.point.readOutcome()
+	tailAge, tailErr := running.tail.readOutcome()
+	status.ArchiveError = formatError(cmp.Or(pointErr, tailErr))
+	status.ArchiveIntervalSeconds = s.config.Archive.Interval.Seconds()
+	status.RestorePointAgeSeconds = min(pointAge, tailAge).Seconds()
+	status.MirrorsArchiveAgeSeconds = pointAge.Seconds()
+}
+
 func (s *Store) archiveDuringTerm(ctx context.Context, term uint64) {
 	history, err := s.machine.View().ReadOwnHistory()
 	if err != nil || history == 0 {
@@ -85,28 +142,69 @@ func (s *Store) archiveDuringTerm(ctx context.Context, term uint64) {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go func() {
-		defer cancel()
-		for s.findLeadingTerm() == term && ctx.Err() == nil {
-			_ = notify.SleepUntilTick(ctx, time.Second)
-		}
-	}()
-	defer s.storageState.setArchiveError(nil)
-	writer := s.newArchiveWriter(history)
-	for round := 0; ctx.Err() == nil; round++ {
-		delay := s.config.Archive.Interval
-		err := s.uploadView(ctx, writer)
-		if round%roundsPerCleanup == 0 {
-			err = cmp.Or(err, writer.Clean(ctx))
-		}
-		if ctx.Err() == nil && s.storageState.setArchiveError(err) {
-			slog.Warn("cannot write to the archive; retrying", "error", err)
-		}
-		if err != nil {
-			delay = min(delay, maxArchiveRetryDelay)
+	running := &archiver{store: s, writer: s.newArchiveWriter(history)}
+	running.point.coveredAt = time.Now()
+	running.tail.coveredAt = time.Now()
+	s.archiver.Store(running)
+	defer s.archiver.Store(nil)
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { running.runPoints(ctx) })
+	tasks.Go(func() {
+		running.runTail(ctx, &archive.TailWriter{Reader: s.archive, Realm: s.config.Realm, History: history})
+	})
+	for s.findLeadingTerm() == term && ctx.Err() == nil {
+		_ = notify.SleepUntilTick(ctx, time.Second)
+	}
+	cancel()
+}
+
+func (a *archiver) runTail(ctx context.Context, writer *archive.TailWriter) {
+	for ctx.Err() == nil {
+		start := time.Now()
+		err := a.useCurrentView(ctx, func(view *machine.View, _ time.Duration) error { return view.UploadTail(ctx, writer) })
+		delay := a.tail.recordOutcome(ctx, start, a.store.config.Archive.Interval, err)
+		if err == nil {
+			delay -= time.Since(start)
 		}
 		_ = notify.Sleep(ctx, delay)
 	}
+}
+
+func (a *archiver) runPoints(ctx context.Context) {
+	var err error
+	for round := 0; ctx.Err() == nil; round++ {
+		start, isCleanupDue := time.Now(), round%roundsPerCleanup == 0
+		if err != nil || isCleanupDue {
+			err = a.repairIfDeclaredLost(ctx)
+		}
+		if err == nil {
+			err = a.uploadPoint(ctx)
+		}
+		if isCleanupDue {
+			err = cmp.Or(err, a.cleanArchive(ctx))
+		}
+		if err == nil {
+			err = a.refillGaps(ctx)
+		}
+		select {
+		case call := <-a.store.archiveRepairCalls:
+			call.result, call.err = a.repairArchiveAndMirrors(ctx, call.options)
+			close(call.done)
+		case <-time.After(a.point.recordOutcome(ctx, start, a.store.config.Archive.Interval, err)):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// cleanArchive has a time limit, because a replica of a bucket can have millions of replaced objects.
+func (a *archiver) cleanArchive(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, maxCleanupDuration)
+	defer cancel()
+	if err := a.writer.Clean(ctx); ctx.Err() == nil {
+		return err
+	}
+	return nil
 }
 
 func (s *Store) newArchiveWriter(history api.HistoryID) *archive.Writer {
@@ -116,7 +214,8 @@ func (s *Store) newArchiveWriter(history api.HistoryID) *archive.Writer {
 		RunStep: func(ctx context.Context, step func() error) error {
 			return s.scheduler.Run(ctx, background.Upload, func() (int, error) { return 0, step() })
 		},
-		Pace: s.paceUpload, PacksSegments: s.config.Archive.PacksSegments,
+		LogConcurrency: archiveLogConcurrency, MaxUnbundledLogs: maxUnbundledLogs,
+		ProbeConcurrency: gapProbeConcurrency, Pace: s.paceUpload, PacksSegments: s.config.Archive.PacksSegments,
 	})
 }
 
@@ -124,24 +223,30 @@ func (s *Store) paceUpload(ctx context.Context, byteCount int) error {
 	return s.scheduler.Pace(ctx, background.Upload, byteCount)
 }
 
-func (s *Store) uploadView(ctx context.Context, writer *archive.Writer) error {
-	if s.FormatVersion() < format.V2 {
+// useCurrentView calls use with a view that has every committed entry, and with the next machine.View.ArchiveAge.
+func (a *archiver) useCurrentView(ctx context.Context, use func(view *machine.View, age time.Duration) error) error {
+	s := a.store
+	if s.machine.View().FormatVersion() < format.V2 {
 		return errors.New("archiving needs format version 2; upgrade every node of the realm")
 	}
 	if err := s.consensus.ReadBarrier(ctx); err != nil {
 		return err
 	}
-	var command []byte
 	view := s.machine.View()
 	age := s.archiveClock.readAge(view.ArchiveAge())
-	err := s.retryWhileBlocked(ctx, s.config.ReadTimeout, func() error {
-		return s.reserve.ReadWithFallback(view, func(view *machine.View) (err error) {
-			command, err = view.UploadToArchive(ctx, writer, age)
-			return err
-		})
+	return s.retryWhileBlocked(ctx, s.config.ReadTimeout, func() error {
+		return s.reserve.ReadWithFallback(view, func(view *machine.View) error { return use(view, age) })
+	})
+}
+
+func (a *archiver) uploadPoint(ctx context.Context) error {
+	var command []byte
+	err := a.useCurrentView(ctx, func(view *machine.View, age time.Duration) (err error) {
+		command, err = view.UploadToArchive(ctx, a.writer, age)
+		return err
 	})
 	if command == nil {
 		return err
 	}
-	return s.commit(ctx, command)
+	return a.store.commit(ctx, command)
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/notify"
+	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/log/eventlog"
 	"github.com/kolvana/realmlog/internal/store/backup"
 	"github.com/kolvana/realmlog/internal/store/machine"
@@ -30,10 +31,23 @@ func (s *Store) Backup(ctx context.Context, request api.BackupRequest, output io
 	if request.After > 0 && request.Realm == "" {
 		return api.Errorf(api.CodeInvalidArgument, "after %d needs a realm", request.After)
 	}
+	if request.WithMirrors && (request.Realm == "" || request.Stale) {
+		return api.Errorf(api.CodeInvalidArgument, "with_mirrors needs a realm, and cannot be stale")
+	}
 	header := backup.Header{IsFull: request.Realm == ""}
 	var logs []*eventlog.Log
 	plan := func(view *machine.View) (err error) {
 		header.Manifest, logs, err = view.PlanBackup(request)
+		hasMirrors := request.WithMirrors && s.dialsRealm(request.Realm)
+		if err == nil && hasMirrors {
+			header.Manifest, logs, err = view.AddRelayedMirrors(header.Manifest, logs, func(origin string) bool { return !s.dialsRealm(origin) })
+		}
+		// The backup of a site's mirror has no lineage, because that site may have format version 2.
+		name := cmp.Or(request.Realm, s.config.Realm)
+		if err == nil && view.FormatVersion() >= format.V3 && (hasMirrors || name == s.config.Realm) {
+			// A damaged node must still supply its salvage, and a restore without the lineage asks the operator.
+			header.Lineage, _ = view.ReadLineageUpTo(name, header.Manifest.OwnMark.Position)
+		}
 		return err
 	}
 	var err error
@@ -75,6 +89,11 @@ func (s *Store) Backup(ctx context.Context, request api.BackupRequest, output io
 		return s.newPartialSalvageError(omissions)
 	}
 	return s.convertError(ctx, err)
+}
+
+func (s *Store) dialsRealm(realm string) bool {
+	uplink := s.uplink.Load()
+	return uplink != nil && uplink.DialsRealm != nil && uplink.DialsRealm(realm)
 }
 
 // planStoredMirrorBackup is for a view without Raft state. With a leader, the node soon has a better one.

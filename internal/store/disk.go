@@ -15,6 +15,9 @@ import (
 // syscall.ENOSPC for another reason, such as a quota or a lack of inodes.
 func (s *Store) DiskFull() bool { return s.reserve.IsDiskFull() }
 
+// CountSpareBytes is machine.DiskReserve.CountSpareBytes.
+func (s *Store) CountSpareBytes() uint64 { return s.reserve.CountSpareBytes() }
+
 // RequestSpaceProbe is machine.DiskReserve.RequestProbe.
 func (s *Store) RequestSpaceProbe() { s.reserve.RequestProbe() }
 
@@ -32,6 +35,7 @@ func (s *Store) runDiskMonitor(ctx context.Context) error {
 		if err := s.checkFiles(); errors.Is(err, vfs.ErrReplaced) {
 			return err
 		}
+		vfs.SetDeepWriteback(s.config.FS, s.isStorageNode())
 		s.reserve.CheckFreeSpace()
 		s.reserve.ProbeSpace()
 		if err := s.publishDiskState(ctx); err != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/kolvana/realmlog/internal/background"
 	"github.com/kolvana/realmlog/internal/base/memory"
 	"github.com/kolvana/realmlog/internal/base/notify"
+	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/store/machine"
 )
 
@@ -25,8 +26,12 @@ type Uplink struct {
 	FindHistory func(origin string, requested api.HistoryID) (latest api.HistoryID, isConfirmed bool)
 	// Call is machine.Config.CallUplink with a context.
 	Call func(ctx context.Context, request []byte) ([]byte, error)
+	// DialsRealm, unless nil, reports whether the configuration has an uplink to realm.
+	DialsRealm func(realm string) bool
 	// IsCarrier reports whether node has reported a link that it has dialed.
 	IsCarrier func(node string) bool
+	// FindStandbyMark is that of machine.PermitIssuer.
+	FindStandbyMark func(ctx context.Context, origin string) (event.Mark, error)
 }
 
 // SetUplink sets the source of deleted events.
@@ -67,7 +72,29 @@ func (s *Store) runFileDeletion(ctx context.Context) error {
 
 // runFloorWriter keeps the logs that have a floor within the budget while this node leads.
 func (s *Store) runFloorWriter(ctx context.Context) error {
-	planner := machine.FloorPlanner{MaxBytes: s.config.Retention.MaxBytes, MaxAge: s.config.Retention.MaxAge, FindArchivedPrefix: s.archivedPrefixes.findPrefix}
+	// Only the archive knows when events were uploaded, so a node asks for expired ones at intervals.
+	var nextAgeCheck time.Time
+	for pause := retentionInterval; s.config.Retention != (RetentionConfig{}) && notify.Sleep(ctx, pause) == nil; {
+		var err error
+		pause = 0
+		if s.findLeadingTerm() > 0 {
+			checksAge := !time.Now().Before(nextAgeCheck)
+			if pause, err = s.deleteDueEvents(ctx, checksAge); checksAge && err == nil {
+				nextAgeCheck = time.Now().Add(s.config.Retention.MaxAge / machine.DeletionStepDivisor)
+			}
+		}
+		s.floorError.Store(&err)
+		pause = min(max(retentionInterval, pause), maxMeasurementPause)
+	}
+	return nil
+}
+
+// deleteDueEvents runs one deletion, if any is due and permitted, and returns the pause before the next.
+func (s *Store) deleteDueEvents(ctx context.Context, checksAge bool) (pause time.Duration, _ error) {
+	planner := machine.FloorPlanner{MaxBytes: s.config.Retention.MaxBytes}
+	if checksAge {
+		planner.MaxAge = s.config.Retention.MaxAge
+	}
 	planner.MeasureExcess = func() int64 { return s.config.Retention.computeExcessBytes(s.measureLogs()) }
 	planner.MeasureLog = func(log machine.Log) int64 {
 		if log.History == nil {
@@ -75,32 +102,20 @@ func (s *Store) runFloorWriter(ctx context.Context) error {
 		}
 		return s.measureLog(filepath.Join(machine.MirrorsDirectory, log.PeerName))
 	}
-	loss := s.loadUpstreamLoss()
-	for pause := retentionInterval; s.config.Retention != (RetentionConfig{}) && notify.Sleep(ctx, pause) == nil; {
-		var err error
-		var limits map[string]api.Position
-		start, pauseFactor := time.Now(), time.Duration(measurementPauseFactor)
-		if planner.KeepsOwnLog = loss.isReported.Load(); s.findLeadingTerm() > 0 {
-			limits, err = planner.PlanFloors(s.machine.View())
-		}
-		// The wait for the uplink is no work, so it does not lengthen the pause.
-		checkStart := time.Now()
-		awaitsAnswer := loss.refreshState(ctx, limits[s.config.Realm] > s.machine.View().Floor().Position)
-		start = start.Add(time.Since(checkStart))
-		hasLoss := loss.isReported.Load()
-		if limits != nil && !awaitsAnswer && (planner.KeepsOwnLog || !hasLoss) {
-			err, pauseFactor = s.raiseFloors(ctx, limits), 0
-		}
-		if err != nil {
-			pauseFactor = failurePauseFactor
-		}
-		if hasLoss {
-			err = errors.Join(err, errUpstreamLoss)
-		}
-		s.floorError.Store(&err)
-		pause = min(max(retentionInterval, pauseFactor*time.Since(start)), maxMeasurementPause)
+	var permitDuration time.Duration
+	planner.ObtainPermit = func(request machine.PermitRequest) (machine.Permit, error) {
+		defer func(start time.Time) { permitDuration += time.Since(start) }(time.Now())
+		return s.newPermitIssuer(ctx).ObtainPermit(ctx, request)
 	}
-	return nil
+	start := time.Now()
+	plan, planErr := planner.PlanFloors(s.machine.View())
+	if plan.Limits == nil {
+		return measurementPauseFactor*(time.Since(start)-permitDuration) + permitDuration, planErr
+	}
+	if err := s.raiseFloors(ctx, plan); err != nil {
+		return failurePauseFactor * time.Since(start), errors.Join(err, planErr)
+	}
+	return 0, planErr
 }
 
 // readOwnLogBlocker returns why the own log was last not deleted as planned, or nil.
@@ -108,18 +123,12 @@ func (s *Store) readOwnLogBlocker() error {
 	return errors.Join(*cmp.Or(s.floorError.Load(), new(error)), *cmp.Or(s.fileDeletionError.Load(), new(error)))
 }
 
-func (s *Store) raiseFloors(ctx context.Context, limits map[string]api.Position) error {
+func (s *Store) raiseFloors(ctx context.Context, plan machine.FloorPlan) error {
 	view := s.machine.View()
 	if freeBytes, err := s.FreeBytes(); err != nil || freeBytes < 2*view.CheckpointBytes() {
 		return cmp.Or(err, fmt.Errorf("the next checkpoint needs %d free bytes, but the disk has %d", 2*view.CheckpointBytes(), freeBytes))
 	}
-	if err := view.VerifyArchivedPrefix(ctx, limits[s.config.Realm]); err != nil {
-		return err
-	}
-	writer := machine.FloorWriter{Machine: s.machine, MemoryBytes: int(s.config.Resources.Memory[memory.DeletionSort])}
-	// Commit times stay ahead after a corrected clock error, and so does the realm clock until it accepts the correction.
-	clock := s.consensus.ClockStatus()
-	writer.Now = clock.Time.Add(min(0, time.Duration(clock.SystemOffset)))
+	writer := machine.FloorWriter{Machine: s.machine, MemoryBytes: int(s.config.Resources.Memory[memory.DeletionSort]), Now: s.readEarliestClock()}
 	writer.RunStep = func(step func() error) error {
 		return s.scheduler.Run(ctx, background.Upload, func() (int, error) { return 0, step() })
 	}
@@ -129,8 +138,8 @@ func (s *Store) raiseFloors(ctx context.Context, limits map[string]api.Position)
 		}
 		return s.commitWithResults(ctx, command)
 	}
-	if err := writer.RaiseFloors(limits); err != nil {
-		return fmt.Errorf("write the checkpoints for the positions %v: %w", limits, err)
+	if err := writer.RaiseFloors(plan); err != nil {
+		return fmt.Errorf("write the checkpoints for the positions %v: %w", plan.Limits, err)
 	}
 	view = s.machine.View()
 	slog.Info("deleted old events", "first_local_position", view.Floor().Position+1, "checkpoint_bytes", view.CheckpointBytes())

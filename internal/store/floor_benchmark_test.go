@@ -1,8 +1,10 @@
 package store
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"encoding/json"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -22,6 +24,7 @@ import (
 	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/event/workload"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
+	"github.com/kolvana/realmlog/internal/store/machine"
 )
 
 var (
@@ -105,13 +108,23 @@ func (w *siteWriter) runPhase(node *testNode, runCount *atomic.Int64) error {
 		if err != nil {
 			return err
 		}
-		if count%100 == 0 {
-			// Headquarters is not part of the measurement: everything counts as archived.
-			mark, _ := node.OwnLog().MarkAt(node.View().Position())
-			node.ObserveArchivedMark(mark)
-		}
 	}
 	return nil
+}
+
+// permitEverything replaces headquarters, which is not part of the measurement.
+func (n *testNode) permitEverything() {
+	n.SetUplink(Uplink{IsCarrier: func(string) bool { return false }, Call: func(_ context.Context, encoded []byte) ([]byte, error) {
+		var request machine.PermitRequest
+		if !machine.IsPermitRequest(encoded) || json.Unmarshal(encoded[1:], &request) != nil {
+			return nil, machine.ErrNoUplink
+		}
+		end, err := n.OwnLog().MarkAt(request.Limit)
+		if err != nil {
+			return nil, err
+		}
+		return json.Marshal(machine.Permit{End: end, Time: time.Now()})
+	}})
 }
 
 func readProcessorTime(t *testing.T) time.Duration {
@@ -141,6 +154,7 @@ func TestSiteKeepsToItsBudget(t *testing.T) {
 		config.FS, config.Directory, config.Retention.MaxBytes = &vfs.OS{}, directory, *retentionBudget
 	}}}
 	node.start()
+	node.permitEverything()
 	defer func() { require.NoError(t, node.shutDown()) }()
 	require.NoError(t, node.Init(t.Context()))
 	var runCount atomic.Int64

@@ -45,6 +45,7 @@ func TestStoredRealmOfEveryFormatVersionOpensWithAllEvents(t *testing.T) {
 			node.disk = extractDisk(t, &fixture.Reader, node.name)
 			node.start()
 		}
+		waitUntil(t, "the copies are adopted", func() bool { return realm.nodes[0].Consensus().Adopt(t.Context()) == nil })
 		for _, node := range realm.nodes {
 			require.Equal(t, string(expected), string(formatMergedReplay(node)), fixturePath)
 			require.True(t, node.appendEvent("hq/first", "first").Duplicate)

@@ -2,18 +2,11 @@ package store
 
 import (
 	"context"
-	"log/slog"
-	"sync"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/base/notify"
-	"github.com/kolvana/realmlog/internal/log/eventlog"
 	"github.com/kolvana/realmlog/internal/log/indexedlog"
 	"github.com/kolvana/realmlog/internal/log/transfer"
 )
-
-// eventsPerWakeup estimates how many event headers can be scanned for the cost of waking one reader.
-const eventsPerWakeup = 64
 
 // DeclareOrigin makes reads of origin empty instead of unknown before its first watermark.
 func (s *Store) DeclareOrigin(origin string) { s.machine.DeclareOrigin(origin) }
@@ -23,6 +16,9 @@ func (s *Store) Origins() []Origin { return s.machine.View().Origins() }
 
 // Origin returns the state of the mirror of realm, and whether any command has named it.
 func (s *Store) Origin(realm string) (Origin, bool) { return s.machine.View().Origin(realm) }
+
+// ListAbandonedRanges returns the events that resolved forks have removed from all origins.
+func (s *Store) ListAbandonedRanges() []api.LostRange { return s.machine.View().ListLostRanges() }
 
 // OriginsChanged returns a channel that is closed at the next change of an Origin.
 func (s *Store) OriginsChanged() <-chan struct{} { return s.originsChanged.Changed() }
@@ -78,110 +74,4 @@ func (s *Store) Source(realm string) (transfer.Source, error) {
 		}
 		return position, changed
 	}}, nil
-}
-
-// runMirrorMonitors runs a historyMonitor for each history.
-func (s *Store) runMirrorMonitors(ctx context.Context) error {
-	var monitors sync.WaitGroup
-	defer monitors.Wait()
-	monitorCount := 0
-	return s.originsChanged.WaitUntil(ctx, func() bool {
-		for ; monitorCount < len(s.machine.View().Histories()); monitorCount++ {
-			monitor := &historyMonitor{store: s, index: monitorCount}
-			monitors.Go(func() { monitor.run(ctx) })
-		}
-		return false
-	})
-}
-
-// historyMonitor wakes the readers of one history as events become readable.
-// It also fetches an archive, which has no other writer.
-type historyMonitor struct {
-	store *Store
-	// index is the history's index in View.Histories.
-	index int
-	// log and notified say up to where readers have been woken.
-	log      *indexedlog.Log
-	notified api.Position
-	// notifiedWatermark is the last one for which the readers of a node with a full disk were woken.
-	notifiedWatermark api.Position
-}
-
-func (h *historyMonitor) run(ctx context.Context) {
-	for hasFailed := false; ctx.Err() == nil; {
-		originsChanged := h.store.originsChanged.Changed()
-		logChanged, err := h.update(ctx)
-		if err != nil {
-			if !hasFailed && ctx.Err() == nil {
-				slog.Warn("cannot verify a mirror; retrying", "error", err)
-			}
-			hasFailed = true
-			h.store.ObserveWriteError(err)
-			h.store.requestRepair()
-			_ = notify.Sleep(ctx, retryInterval)
-			continue
-		}
-		hasFailed = false
-		select {
-		case <-originsChanged:
-		case <-logChanged:
-		case <-ctx.Done():
-		}
-	}
-}
-
-// update returns a channel for the next change of the log, or nil if the log is whole.
-func (h *historyMonitor) update(ctx context.Context) (logChanged <-chan struct{}, err error) {
-	histories := h.store.machine.View().Histories()
-	if h.index >= len(histories) {
-		return nil, nil
-	}
-	history := &histories[h.index]
-	if watermark := history.Watermark.Position; watermark != h.notifiedWatermark && h.store.DiskFull() {
-		h.notifiedWatermark = watermark
-		h.store.watchers.notifyPrefix(history.Realm + "/")
-	}
-	if history.IsArchive() {
-		if err := h.store.machine.FillArchive(ctx, history); err != nil {
-			return nil, err
-		}
-	}
-	log, result, err := h.store.machine.CheckHistory(history)
-	if err == nil && !result.CaughtUp {
-		logChanged = log.Changed()
-		_, result, err = h.store.machine.CheckHistory(history)
-	}
-	if err != nil {
-		return nil, err
-	}
-	if log != h.log || result.Readable < h.notified {
-		h.log, h.notified = log, 0
-	}
-	if result.Readable > h.notified {
-		if !h.notifyStreams(history.Realm, result.Readable) {
-			h.store.watchers.notifyPrefix(history.Realm + "/")
-		}
-		h.notified = result.Readable
-		h.store.dataArrived.Broadcast()
-	}
-	return logChanged, nil
-}
-
-// notifyStreams wakes the readers of the streams of the new events up to last.
-// It returns false if waking all readers of the realm is cheaper, or necessary.
-func (h *historyMonitor) notifyStreams(realm string, last api.Position) bool {
-	watchers := &h.store.watchers
-	if last-h.notified > eventsPerWakeup*api.Position(watchers.countSelectiveWatches(realm)) {
-		return false
-	}
-	for position := h.notified + 1; position <= last; {
-		block, err := h.log.ReadBlock(position, eventlog.Headers)
-		if err != nil {
-			return false
-		}
-		offset, count := int(position-block.First()), int(min(last, block.Last())-position)+1
-		watchers.notifyHeaders(count, func(index int) string { return block.Stream(offset + index) }, func(index int) string { return block.Type(offset + index) })
-		position += api.Position(count)
-	}
-	return true
 }

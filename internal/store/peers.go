@@ -13,6 +13,7 @@ import (
 	"github.com/kolvana/realmlog/internal/base/bincodec"
 	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/log/eventlog"
 	"github.com/kolvana/realmlog/internal/log/transfer"
 	"github.com/kolvana/realmlog/internal/transport"
 )
@@ -26,7 +27,7 @@ const failoverTimeout = 2 * time.Second
 func (s *Store) serveTransfer(ctx context.Context, conn *transport.Conn) {
 	err := transfer.Serve(ctx, conn, func(name string) (transfer.Source, error) {
 		log, err := s.machine.FindLog(name)
-		return transfer.Source{Log: log}, err
+		return transfer.Source{Log: log, Encoding: eventlog.Plain}, err
 	}, transfer.ServeOptions{})
 	if errors.Is(err, bincodec.ErrCorrupt) {
 		s.requestRepair()

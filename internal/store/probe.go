@@ -34,7 +34,6 @@ type probeResponse struct {
 	// isStaged is true if the node's logs are the remains of an unfinished restore.
 	isStaged bool
 	// isBootstrapping and isBootstrapped are those of consensus.Status; the former is also true while the node stages a backup.
-	// A node of format.V1 sends neither.
 	isBootstrapping, isBootstrapped bool
 	// format is the highest version that both nodes support. The handshake tells it, not the message.
 	format format.Version
@@ -50,18 +49,14 @@ func decodeProbeRequest(reader *bincodec.Reader) probeRequest {
 
 func (r probeResponse) encode() []byte {
 	buffer := bincodec.AppendBool(bincodec.AppendBool(event.AppendMark(nil, r.mark), r.isConfirmed), r.isStaged)
-	if r.format < format.V2 {
-		return buffer
-	}
 	return bincodec.AppendBool(bincodec.AppendBool(buffer, r.isBootstrapping), r.isBootstrapped)
 }
 
 func decodeProbeResponse(reader *bincodec.Reader) probeResponse {
-	response := probeResponse{mark: event.ReadMark(reader), isConfirmed: reader.Bool(), isStaged: reader.Bool()}
-	if reader.Len() > 0 {
-		response.isBootstrapping, response.isBootstrapped = reader.Bool(), reader.Bool()
+	return probeResponse{
+		mark: event.ReadMark(reader), isConfirmed: reader.Bool(), isStaged: reader.Bool(),
+		isBootstrapping: reader.Bool(), isBootstrapped: reader.Bool(),
 	}
-	return response
 }
 
 func frameProbeMessage(payload []byte) []byte {
@@ -89,7 +84,6 @@ func (s *Store) serveProbe(_ context.Context, conn *transport.Conn) {
 		return
 	}
 	if response, err := s.answerProbe(request); err == nil {
-		response.format = conn.Format
 		_, _ = conn.Write(frameProbeMessage(response.encode()))
 	}
 }

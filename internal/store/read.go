@@ -47,10 +47,14 @@ func (s *Store) ReadStream(ctx context.Context, request api.ReadStreamRequest) (
 		err = budget.ReadRepeatablePage(ctx, request.Limit, func(limit budget.PageLimit) (_ int, err error) {
 			limited := request
 			limited.Limit = limit.MaxItems
-			page, err = view.ReadStreamWithin(limited, limit.MaxBytes)
+			page, err = s.readPriorityStream(ctx, view, limited, limit.MaxBytes)
 			return budget.CountEventBytes(page.Events), err
 		}, func() { page = api.StreamPage{} })
+		if err == nil {
+			err = view.CheckBareRead(&request, page.LastVersion)
+		}
 		if err != nil {
+			page = api.StreamPage{LastVersion: api.NoStream}
 			return false, err
 		}
 		request.History = page.History
@@ -63,6 +67,9 @@ func (s *Store) ReadStream(ctx context.Context, request api.ReadStreamRequest) (
 func (s *Store) ReadEvents(ctx context.Context, request api.ReadEventsRequest) (page api.EventPage, err error) {
 	if err := machine.ResolveEventsRequest(&request); err != nil {
 		return page, err
+	}
+	if request.Priority {
+		return s.readPriorityEvents(ctx, request)
 	}
 	plan := readPlan{realm: request.Realm, isStale: request.Stale, allowsRemoteMirrors: true, minPosition: request.MinPosition}
 	plan.checkStart = func(view *machine.View) error { return view.CheckReplayStart(request) }
@@ -135,7 +142,7 @@ func (s *Store) ListStreams(ctx context.Context, request api.ListStreamsRequest)
 	}
 	err = s.readCommitted(ctx, request.Stale, func(view *machine.View) error {
 		return budget.ReadRepeatablePage(ctx, request.Limit, func(budget.PageLimit) (_ int, err error) {
-			list, err = view.ListStreams(request)
+			list, err = view.ListStreamsWithEarlyResults(request, s.loadPriorityChain)
 			return len(list.Streams) * api.MaxStreamBytes, err
 		}, func() { list = api.StreamList{} })
 	})

@@ -19,6 +19,7 @@ import (
 	"github.com/kolvana/realmlog/internal/base/socket"
 	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/consensus"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
 	"github.com/kolvana/realmlog/internal/store/machine/machinetest"
 	"github.com/kolvana/realmlog/internal/transport"
 )
@@ -72,7 +73,10 @@ func startEmptyRealm(t *testing.T, configure func(*Config)) *testRealm {
 
 func startRealm(t *testing.T, configure func(*Config)) *testRealm {
 	r := startEmptyRealm(t, configure)
-	require.NoError(t, r.nodes[0].Init(t.Context()))
+	// On a starved host a member can miss the deadline of init, whose error says to repeat it.
+	waitUntil(t, "init has succeeded", func() bool {
+		return r.nodes[0].Init(t.Context()) == nil || r.nodes[0].Consensus().Status().Bootstrapped
+	})
 	r.waitUntilEqual()
 	return r
 }
@@ -90,7 +94,8 @@ func (n *testNode) newConfig() (Config, *transport.Endpoint) {
 		},
 	}
 	config := Config{
-		FS: n.disk, Directory: "data", Realm: testRealmName, Node: n.name, Members: n.realm.members, Network: endpoint,
+		RetentionPolicy: model.RetentionPolicy{},
+		FS:              n.disk, Directory: "data", Realm: testRealmName, Node: n.name, Members: n.realm.members, Network: endpoint,
 		Consensus: consensus.Config{GracePeriod: time.Second}, ScrubInterval: time.Hour,
 	}
 	if n.realm.configure != nil {

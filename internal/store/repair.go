@@ -9,6 +9,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/notify"
+	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/log/eventlog"
 	"github.com/kolvana/realmlog/internal/log/indexedlog"
 	"github.com/kolvana/realmlog/internal/log/transfer"
@@ -18,6 +19,8 @@ import (
 const (
 	// repairInterval is the period at which unrequested and failed repairs are attempted.
 	repairInterval = 2 * time.Second
+	// logsPerRepairInterval extends that period, because a pass visits every log.
+	logsPerRepairInterval = 250
 	// linkRepairInterval is how long the peers alone are asked, before each attempt over the links.
 	linkRepairInterval = 5 * time.Second
 	// linkRepairTimeout bounds how long a slow link delays other repairs. The blocks that it has repaired stay so.
@@ -30,6 +33,28 @@ type LinkRepairFunc func(ctx context.Context, origin string, log *indexedlog.Log
 // SetLinkRepair sets the source of the blocks of mirrors that no peer supplies.
 func (s *Store) SetLinkRepair(repair LinkRepairFunc) { s.repairOverLinks.Store(&repair) }
 
+// LinkedSources are the other realms as sources of the events that no node and no archive supplies.
+type LinkedSources struct {
+	Read machine.ReadLinkedFunc
+	// ListDeletedPrefixes returns those that end after the watermark of their origin.
+	ListDeletedPrefixes func(ctx context.Context) []machine.DeletedPrefix
+}
+
+// SetLinkedSources makes sources available to repairs.
+func (s *Store) SetLinkedSources(sources LinkedSources) { s.linkedSources.Store(&sources) }
+
+// readLinked implements machine.Config.ReadLinked.
+func (s *Store) readLinked(ctx context.Context, origin string, anchor event.Mark, positions eventlog.Range, maxBytes int) ([]byte, error) {
+	sources := s.linkedSources.Load()
+	if sources == nil {
+		return nil, machine.ErrNoUplink
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.lifetime, cancel)()
+	return sources.Read(ctx, origin, anchor, positions, maxBytes)
+}
+
 func (s *Store) requestRepair() { notify.Signal(s.repairRequests) }
 
 // runRepairs restores all that this node must hold and has lost: damaged blocks, and then missing segments.
@@ -38,7 +63,7 @@ func (s *Store) runRepairs(ctx context.Context) error {
 	var peersOnlyUntil time.Time
 	for hasFailed := false; ; {
 		select {
-		case <-notify.AfterTick(repairInterval):
+		case <-notify.AfterTick(repairInterval * time.Duration(1+len(s.machine.View().Histories())/logsPerRepairInterval)):
 		case <-s.repairRequests:
 		case <-ctx.Done():
 			return nil
@@ -69,7 +94,7 @@ func (s *Store) runRepairs(ctx context.Context) error {
 		hasFailed = err != nil
 		if hasFailed {
 			// The monitor of an archive discards damage that extends beyond every peer's copy.
-			s.originsChanged.Broadcast()
+			s.requestMirrorChecks()
 			_ = notify.Sleep(ctx, retryInterval)
 		}
 	}
@@ -105,7 +130,7 @@ func (s *Store) fillNextFile(logs []machine.Log) (failures error) {
 			isComplete, err := s.machine.FillSegment(log.History, segment)
 			s.ObserveWriteError(err)
 			if isComplete {
-				slog.Info("copied a segment from its other nodes", "log", log.Name, "first", segment.After.Position+1, "last", segment.End.Position)
+				slog.Info("copied a missing segment", "log", log.Name, "first", segment.After.Position+1, "last", segment.End.Position)
 			}
 			if err == nil {
 				s.requestRepair()

@@ -32,7 +32,7 @@ func (s *Store) FetchGroup(ctx context.Context, request replay.FetchRequest) (gr
 		return true, budget.ReadBulk(ctx, replay.MaxGroupBytes, func() (int, error) {
 			err := s.scheduler.Run(ctx, background.Replay, func() (_ int, err error) {
 				group, err = view.FetchGroup(request, (*bufferpool.Get(replay.MaxGroupBytes))[:0])
-				return len(group.Data), err
+				return group.CountBytes(), err
 			})
 			return cap(group.Data), err
 		})

@@ -1,12 +1,10 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
 	"log/slog"
-	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -14,19 +12,18 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/consensus"
 	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/log/eventlog"
-	"github.com/kolvana/realmlog/internal/log/transfer"
 	"github.com/kolvana/realmlog/internal/store/backup"
 	"github.com/kolvana/realmlog/internal/store/machine"
+	"github.com/kolvana/realmlog/internal/store/restoreplan"
 )
 
 // CheckRestoreTarget implements api.Maintenance.
 func (s *Store) CheckRestoreTarget(ctx context.Context) (target api.RestoreTarget, err error) {
 	err = s.runBootstrap(ctx, func(format.Version) error {
-		target = api.RestoreTarget{Realm: s.config.Realm, Node: s.config.Node, StagedPosition: s.OwnLog().SealedEnd(), ArchiveURL: s.config.Archive.URL}
+		target = api.RestoreTarget{Realm: s.config.Realm, Node: s.config.Node, StagedPosition: s.OwnLog().SealedEnd(), ArchiveURL: s.config.Archive.URL, IsRoot: s.config.HasNoUplink}
 		return nil
 	})
 	return target, err
@@ -42,50 +39,69 @@ func (s *Store) Restore(ctx context.Context, request api.RestoreRequest, input i
 		request.IgnoreCopies = []string{"*"}
 	}
 	err = s.runBootstrap(ctx, func(version format.Version) error {
-		source, err := s.openRestoreSource(request, input, version)
-		restore := func(resolved restoreSource) (err error) {
-			incarnation, err = s.restoreBackup(ctx, resolved, request, search)
-			return err
+		planned, err := s.planRestore(request, input, version)
+		if err != nil {
+			return classifyStagingError(err)
 		}
-		switch {
-		case err != nil:
-		case request.DryRun:
-			incarnation, err = planRestore(ctx, source.Header, request, search)
-		case source.resolve != nil:
-			err = source.resolve(restore)
-		default:
-			err = restore(source)
+		if request.DryRun {
+			var copies []api.LogCopy
+			copies, err = planned.searchCopies(ctx, nil, s.consensus.Now(), search)
+			incarnation = planned.describeDryRun(copies)
+		} else {
+			incarnation, err = s.runRestore(ctx, planned, search)
 		}
-		incarnation.UsesArchive = source.isArchive
+		planned.describeLogs(&incarnation)
 		return classifyStagingError(err)
 	})
 	return incarnation, err
 }
 
-func (s *Store) restoreBackup(ctx context.Context, source restoreSource, request api.RestoreRequest, search CopySearchFunc) (api.Incarnation, error) {
+func (s *Store) planRestore(request api.RestoreRequest, input io.Reader, common format.Version) (*plannedRestore, error) {
+	sources, err := s.listRestoreSources(request, input)
+	if err != nil {
+		return nil, err
+	}
+	return planSources(request, sources, common)
+}
+
+func planSources(request api.RestoreRequest, sources *restoreSources, common format.Version) (*plannedRestore, error) {
+	plan, err := restoreplan.PlanRestore(sources.request)
+	if _, isRefusal := errors.AsType[*api.Error](err); err != nil && !isRefusal {
+		err = newArchiveReadError(err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	planned := &plannedRestore{Plan: plan, restoreSources: sources, options: request}
+	return planned, planned.checkFormat(common)
+}
+
+func (s *Store) runRestore(ctx context.Context, planned *plannedRestore, search CopySearchFunc) (api.Incarnation, error) {
 	s.isRestoring.Store(true)
 	defer s.isRestoring.Store(false)
-	staging, err := s.stageBackup(source)
+	staging, err := s.stagePlan(planned)
 	if err != nil {
 		return api.Incarnation{}, err
 	}
-	var copies []api.LogCopy
-	err = staging.ExtendOwnLog(func(sink transfer.Sink) (err error) {
-		copies, err = search(ctx, newCopySearch(source.Header, request, sink))
-		return cmp.Or(err, checkCopiesAvailable(s.config.Realm, copies))
-	})
+	copies, err := planned.searchCopies(ctx, staging, s.consensus.Now(), search)
+	id := uuid.NewString()
+	if recovery := planned.recovery; err == nil && recovery != nil {
+		id = recovery.id
+		staging.ContinueRole(recovery.salvage)
+		err = s.extendFromSurvivors(ctx, staging, recovery.survivors)
+	}
 	if err == nil {
-		err = staging.AddUncommittedEvents(source.Uncommitted)
+		err = staging.AddUncommittedEvents(planned.uncommitted)
 	}
 	if err != nil {
 		return api.Incarnation{}, err
 	}
-	manifest, incarnation, err := staging.Finish(uuid.NewString(), request.IncarnationID)
+	manifest, incarnation, err := staging.Finish(id, planned.options.IncarnationID)
 	if err != nil {
 		return api.Incarnation{}, err
 	}
 	incarnation.Copies = copies
-	slog.Warn("founding the realm from a backup", "incarnation", incarnation.ID, "parent_position", incarnation.ParentPosition, "copies", copies)
+	slog.Warn("restoring the realm", "incarnation", incarnation.ID, "parent_position", incarnation.ParentPosition, "copies", copies, "omitted", planned.Omitted)
 	if err := s.consensus.Bootstrap(ctx, manifest.Encode()); err != nil {
 		return incarnation, api.AsError(err, api.CodeOutcomeUnknown)
 	}
@@ -132,55 +148,4 @@ func classifyStagingError(err error) error {
 		return api.AsError(err, api.CodeDiskFull)
 	}
 	return api.AsError(err, api.CodeInternal)
-}
-
-// restoreSource is a backup file or a restore point.
-type restoreSource struct {
-	// Header describes the result of addEvents, which starts from the state of manifest.
-	backup.Header
-	manifest  machine.Manifest
-	addEvents func(*machine.Staging) error
-	isArchive bool
-	// resolve, unless nil, reads the start of the backup, and calls restore with the source that replaces this one.
-	resolve func(restore func(restoreSource) error) error
-}
-
-func (s *Store) openBackup(request api.RestoreRequest, input io.Reader) (restoreSource, error) {
-	reader, err := backup.NewReader(input)
-	if err == nil {
-		err = s.machine.CheckBackupRealm(reader.Manifest)
-	}
-	if err != nil || s.archive == nil || slices.Contains(request.IgnoreCopies, "*") {
-		return newFileSource(reader), err
-	}
-	return s.preferArchive(reader)
-}
-
-func newFileSource(file *backup.Reader) restoreSource {
-	return restoreSource{Header: file.Header, manifest: file.Manifest, addEvents: func(staging *machine.Staging) error { return file.ReadBlocks(staging.AddBlock) }}
-}
-
-// openRestoreSource refuses a backup of another realm, or of a higher format version than the members have in common.
-func (s *Store) openRestoreSource(request api.RestoreRequest, input io.Reader, common format.Version) (source restoreSource, err error) {
-	if request.FromArchive != 0 {
-		source, err = s.openRestorePoint(request.FromArchive)
-	} else {
-		source, err = s.openBackup(request, input)
-	}
-	if required := source.Manifest.FormatVersion(); err == nil && required > common {
-		return source, api.Errorf(api.CodeFailedPrecondition, "the backup has format version %d, but a member supports at most version %d; upgrade every node, then repeat the restore", required, common)
-	}
-	return source, err
-}
-
-func (s *Store) stageBackup(source restoreSource) (*machine.Staging, error) {
-	staging, err := s.machine.StartStaging(source.manifest)
-	if err != nil {
-		return nil, err
-	}
-	staging.IsFullBackup = source.IsFull
-	if err := vfs.WriteFileAtomic(s.config.FS, s.buildPath(stagedMarker), nil); err != nil {
-		return nil, err
-	}
-	return staging, source.addEvents(staging)
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -43,8 +44,9 @@ func TestRestoreIsRefusedWhileAnAbandonedOneMayCommit(t *testing.T) {
 	t.Parallel()
 	source := startRealm(t, nil).nodes[0]
 	source.appendEvent("hq/orders", "first")
-	data, realm := source.takeBackup(api.BackupRequest{}), startEmptyRealm(t, nil)
-	target := realm.nodes[1]
+	// After the coordinator's timeout the first restore can no longer commit, and a second one may start.
+	realm := startEmptyRealm(t, func(config *Config) { config.Consensus.BootstrapTimeout = time.Hour })
+	data, target := source.takeBackup(api.BackupRequest{}), realm.nodes[1]
 
 	// The first restore is interrupted while one member syncs its part of the bootstrap.
 	ctx, interrupt := context.WithCancel(t.Context())

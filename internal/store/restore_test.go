@@ -16,7 +16,13 @@ import (
 
 func (n *testNode) takeBackup(request api.BackupRequest) []byte {
 	var output bytes.Buffer
-	require.NoError(n.realm.t, n.Backup(n.realm.t.Context(), request, &output))
+	var err error
+	waitUntil(n.realm.t, "the node has a leader for the backup", func() bool {
+		output.Reset()
+		err = n.Backup(n.realm.t.Context(), request, &output)
+		return !api.IsTransient(err)
+	})
+	require.NoError(n.realm.t, err)
 	return output.Bytes()
 }
 
@@ -213,7 +219,7 @@ func TestFenceKeepsTheHistoryAndAnUnknownHistoryIsRefused(t *testing.T) {
 	}
 	const unknownHistory = 0x100
 	require.Empty(t, readCode("site", 5, page.History))
-	require.Empty(t, readCode("site", 50, unknownHistory), "another node may be ahead")
+	require.Equal(t, api.CodeUnavailable, readCode("site", 50, unknownHistory), "another node may be ahead")
 	require.Equal(t, api.CodeUnavailable, readCode("site", 5, unknownHistory), "another node may have applied a resolved fork")
 	_, err = node.ReadEvents(t.Context(), api.ReadEventsRequest{Realm: "site", After: 5, History: unknownHistory})
 	require.Equal(t, api.CodeFailedPrecondition, api.CodeOf(err))

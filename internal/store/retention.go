@@ -10,6 +10,7 @@ import (
 
 	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/store/machine"
 )
 
@@ -109,7 +110,8 @@ func (s *Store) ObserveArchivedMark(mark event.Mark) {
 // commitUpstreamMark commits the last observed mark if the own log has its chain hash.
 func (s *Store) commitUpstreamMark(ctx context.Context) error {
 	mark, view := s.upstreamMark.Swap(nil), s.machine.View()
-	if mark == nil || mark.Position <= view.UpstreamArchivedMark().Position || mark.Position > view.Position() || !s.OwnLog().Contains(*mark) {
+	// A leader of format version 2 would delete up to the mark.
+	if mark == nil || view.FormatVersion() < format.V3 || mark.Position <= view.UpstreamArchivedMark().Position || mark.Position > view.Position() || !s.OwnLog().Contains(*mark) {
 		return nil
 	}
 	return s.commit(ctx, machine.EncodeUpstreamArchived(*mark))

@@ -66,7 +66,14 @@ func (r retryingMachine) Apply(entries []consensus.Entry) error {
 	if err := r.store.ownDirectory.checkStamp(); err != nil {
 		return err
 	}
-	return r.retry(func() error { return r.Machine.Apply(entries) })
+	if err := r.retry(func() error { return r.CompleteRoleChange(r.store.lifetime, entries) }); err != nil {
+		return err
+	}
+	err := r.retry(func() error { return r.Machine.Apply(entries) })
+	if errors.Is(err, ErrRoleChanged) {
+		r.store.prepareRestart()
+	}
+	return err
 }
 
 func (r retryingMachine) Checkpoint() (manifest []byte, retryingSync func() error, err error) {

@@ -19,7 +19,7 @@ const (
 	maxMeasurementPause = 5 * time.Minute
 )
 
-// storageState is what the archiver and the retention loop last found.
+// storageState is what the retention loop last found.
 type storageState struct {
 	mutex  sync.Mutex
 	status api.StorageStatus
@@ -39,12 +39,10 @@ func formatError(err error) string {
 	return err.Error()
 }
 
-// setArchiveError reports whether err starts a series of failures.
-func (s *storageState) setArchiveError(err error) (isFirst bool) {
+func (s *storageState) readStatus() api.StorageStatus {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	isFirst, s.status.ArchiveError = err != nil && s.status.ArchiveError == "", formatError(err)
-	return isFirst
+	return s.status
 }
 
 // forecastDays adds latest, and returns the days in which the recent growth uses up freeBytes, or nil without growth.
@@ -62,7 +60,7 @@ func (s *storageState) forecastDays(latest usageSample, freeBytes uint64) *float
 
 // measureLogs returns the size of all logs and their indexes.
 func (s *Store) measureLogs() int64 {
-	byteCount := s.measureLog(machine.OwnDirectory) + s.measureLog(machine.MergeDirectory)
+	byteCount := s.measureLog(machine.OwnDirectory) + s.measureLog(machine.MergeDirectory) + s.measureLog(machine.JournalDirectory)
 	for _, history := range s.machine.View().Histories() {
 		byteCount += s.measureLog(filepath.Join(machine.MirrorsDirectory, history.LogName()))
 	}
@@ -88,39 +86,51 @@ func (s *Store) recordUsage(usedBytes int64, deletionErr error) {
 	status := api.StorageStatus{UsedBytes: usedBytes, BudgetBytes: s.config.Retention.MaxBytes, Blocker: formatError(deletionErr)}
 	isOverBudget := status.BudgetBytes > 0 && usedBytes > status.BudgetBytes
 	if isOverBudget {
-		status.Blocker = cmp.Or(status.Blocker, "the rest is not archived yet, or is the checkpoint that replaces deleted events")
+		status.Blocker = cmp.Or(status.Blocker, "the rest is not archived yet, is the checkpoint that replaces deleted events, or has a blocker in the status of the leader")
 	}
-	if freeBytes, err := s.FreeBytes(); err == nil {
-		days := s.storageState.forecastDays(usageSample{time: time.Now(), usedBytes: usedBytes}, freeBytes-min(freeBytes, s.config.MinFreeBytes))
-		if status.BudgetBytes == 0 || isOverBudget || uint64(status.BudgetBytes-usedBytes) > freeBytes {
-			status.DaysUntilFull = days
-		}
+	freeBytes, err := s.FreeBytes()
+	if err == nil && (status.BudgetBytes == 0 || isOverBudget || uint64(status.BudgetBytes-usedBytes) > freeBytes) {
+		status.DaysUntilFull = s.storageState.forecastDays(usageSample{time: time.Now(), usedBytes: usedBytes}, freeBytes-min(freeBytes, s.config.MinFreeBytes))
+	} else {
+		// The hours in which deletion has offset the growth say nothing about a later cut.
+		s.storageState.samples = nil
 	}
 	s.storageState.mutex.Lock()
 	defer s.storageState.mutex.Unlock()
-	status.ArchiveError = s.storageState.status.ArchiveError
 	s.storageState.status = status
 }
 
-func (s *Store) listStoredLogs(view *machine.View) (logs []api.StoredLog) {
+// listStoredOwnLog returns nothing while no part of the own log is archived or deleted.
+func (s *Store) listStoredOwnLog(view *machine.View) []api.StoredLog {
 	own := api.StoredLog{Name: s.config.Realm, FirstLocalPosition: 1, ArchivedPosition: view.FindOwnArchivedEnd()}
 	if last, isAbsent := s.OwnLog().FindExtentEnd(1); isAbsent {
 		own.FirstLocalPosition = last + 1
 	}
-	logs = append(logs, own)
+	return slices.DeleteFunc([]api.StoredLog{own}, isOnlyLocal)
+}
+
+// ListStoredMirrors returns the mirrors and fork archives of the selected realms of which a part is archived or deleted.
+func (s *Store) ListStoredMirrors(isSelected func(realm string) bool) (logs []api.StoredLog) {
+	view := s.machine.View()
 	for _, history := range view.Histories() {
-		logs = append(logs, api.StoredLog{
-			Name: history.Name, FirstLocalPosition: max(history.Placement.Released().Position, history.Deleted.Floor.Position) + 1, ArchivedPosition: view.ArchivedLog(history.LogName()).Mark.Position,
-		})
+		if isSelected(history.Realm) {
+			logs = append(logs, api.StoredLog{
+				Name: history.Name, FirstLocalPosition: max(history.Placement.Released().Position, history.Deleted.Floor.Position) + 1,
+				ArchivedPosition: view.ArchivedLog(history.LogName()).Mark.Position,
+			})
+		}
 	}
-	return slices.DeleteFunc(logs, func(log api.StoredLog) bool { return log.FirstLocalPosition == 1 && log.ArchivedPosition == 0 })
+	return slices.DeleteFunc(logs, isOnlyLocal)
+}
+
+func isOnlyLocal(log api.StoredLog) bool {
+	return log.FirstLocalPosition == 1 && log.ArchivedPosition == 0
 }
 
 // readStorageStatus takes the positions from view, because the last measurement may precede the replay of the WAL.
 func (s *Store) readStorageStatus(view *machine.View) api.StorageStatus {
-	s.storageState.mutex.Lock()
-	status := s.storageState.status
-	s.storageState.mutex.Unlock()
-	status.Logs = s.listStoredLogs(view)
+	status := s.storageState.readStatus()
+	status.Logs = s.listStoredOwnLog(view)
+	s.addArchiveStatus(view, &status)
 	return status
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/background"
@@ -24,13 +25,19 @@ import (
 	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/log/archive"
 	"github.com/kolvana/realmlog/internal/log/indexedlog"
+	"github.com/kolvana/realmlog/internal/log/tailjournal"
+	"github.com/kolvana/realmlog/internal/priority"
+	"github.com/kolvana/realmlog/internal/retention"
 	"github.com/kolvana/realmlog/internal/store/discarded"
 	"github.com/kolvana/realmlog/internal/store/machine"
 	"github.com/kolvana/realmlog/internal/store/peercall"
 	"github.com/kolvana/realmlog/internal/transport"
 )
 
-const raftDirectory = "raft"
+const (
+	raftDirectory  = "raft"
+	storeDirectory = "store"
+)
 
 // Config configures a Store. A zero duration or size selects the default.
 type Config struct {
@@ -40,6 +47,7 @@ type Config struct {
 	Realm     string
 	Node      string
 	Members   []api.Member
+	Roles     Roles
 	// Network reaches the other nodes of the realm.
 	Network transport.Network
 	// HasNoUplink is as in machine.Config.
@@ -52,6 +60,10 @@ type Config struct {
 	Resources indexedlog.ResourceOptions
 	Archive   ArchiveConfig
 	Retention RetentionConfig
+	// RetentionPolicy is as in machine.Config.
+	RetentionPolicy retention.Policy
+	// Priority selects the streams that the realm receives ahead of a backlog.
+	Priority priority.Rules
 	// MinFreeBytes is the free disk space below which appends are refused. Default: 256 MiB.
 	MinFreeBytes uint64
 	// ReadTimeout bounds the wait of a read for mirrored events or a repair. Default: 5 s.
@@ -71,16 +83,21 @@ type Store struct {
 	machine       *machine.Machine
 	consensus     *consensus.Node
 	segmentClient *peercall.Client
+	priority      priorityState
+	recovery      recoveryState
 
 	// archive is nil without Config.Archive.
 	archive      *archive.Reader
 	archiveClock archiveClock
-	storageState storageState
+	// archiver is nil unless this node leads.
+	archiver           atomic.Pointer[archiver]
+	archiveRepairCalls chan *archiveRepairCall
+	storageState       storageState
 	// upstreamMark is the argument of ObserveArchivedMark until it is checked.
 	upstreamMark atomic.Pointer[event.Mark]
 	uplink       atomic.Pointer[Uplink]
 
-	archivedPrefixes archivedPrefixes
+	readBackSlots *semaphore.Weighted
 
 	floorError, fileDeletionError atomic.Pointer[error]
 
@@ -90,6 +107,8 @@ type Store struct {
 	discardedAppends atomic.Uint64
 	// isRestoring is true from the start of staging to the end of that Restore.
 	isRestoring atomic.Bool
+	// canContinue is the result of CanContinue.
+	canContinue atomic.Bool
 	// wasStaged means that this process has removed stagedMarker.
 	wasStaged atomic.Bool
 
@@ -98,17 +117,22 @@ type Store struct {
 	stop      context.CancelFunc
 	closeOnce sync.Once
 
+	collector      watermarkCollector
 	watchers       watchers
 	originsChanged notify.Broadcaster
+	// needsMirrorChecks is set by requestMirrorChecks.
+	needsMirrorChecks atomic.Bool
 	// dataArrived signals that a mirror has advanced or a block was repaired.
 	dataArrived     notify.Broadcaster
 	repairRequests  chan struct{}
 	repairOverLinks atomic.Pointer[LinkRepairFunc]
+	linkedSources   atomic.Pointer[LinkedSources]
 	repairMutex     sync.Mutex
 	damagedRanges   atomic.Uint64
 	repairedRanges  atomic.Uint64
 	reserve         *machine.DiskReserve
 	readinessTarget atomic.Pointer[machine.View]
+	lastReadiness   atomic.Pointer[readiness]
 	// bootstrapMutex allows one Init or Restore at a time.
 	bootstrapMutex sync.Mutex
 	verifyMutex    sync.Mutex
@@ -135,15 +159,20 @@ func Open(config Config) (*Store, error) {
 	s.scheduler = background.NewScheduler(runtime.GOMAXPROCS(0))
 	s.discarded = discarded.NewDirectory(config.FS, config.Directory)
 	s.lifetime, s.stop = context.WithCancel(context.Background())
+	s.readBackSlots = semaphore.NewWeighted(maxConcurrentReadBacks)
 	s.segmentClient = s.newSegmentClient()
+	s.openPriority()
 	s.archive = s.newArchiveReader()
+	s.archiveRepairCalls = make(chan *archiveRepairCall)
 	if err := s.openComponents(); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	s.reserve.CheckFreeSpace()
 	config.Network.Handle(TransferChannel, s.serveTransfer)
 	config.Network.Handle(segmentChannel, s.serveSegments)
+	config.Network.Handle(priorityChannel, s.servePriority)
 	config.Network.Handle(probeChannel, s.serveProbe)
+	config.Network.Handle(recoveryChannel, s.serveRecovery)
 	return s, nil
 }
 
@@ -154,12 +183,17 @@ func (s *Store) openComponents() (err error) {
 	if err := s.quarantineDivergedLogs(); err != nil {
 		return err
 	}
+	if err := s.openRecovery(); err != nil {
+		return err
+	}
 	s.machine, err = machine.Open(machine.Config{
-		FS: s.config.FS, Directory: s.buildPath(), Realm: s.config.Realm, Node: s.config.Node,
+		StandbyFor: s.config.Roles.Primary,
+		FS:         s.config.FS, Directory: s.buildPath(), Realm: s.config.Realm, Node: s.config.Node,
 		CallPeers: s.callPeers, IsStorageNode: s.isStorageNode, PaceRepair: s.paceRepair, Archive: s.archive, CallUplink: s.callUplink,
-		FindLinkedHistory: s.findLinkedHistory,
-		HasNoUplink:       s.config.HasNoUplink, Resources: s.resources, Fetch: s.fetchFromPeers, OnChange: s.handleChange, BeforeDiscard: s.keepTruncated,
-		IsConfirmed: func() bool { return s.consensus.Status().Confirmed },
+		FindLinkedHistory: s.findLinkedHistory, ReadLinked: s.readLinked, RetentionPolicy: s.config.RetentionPolicy,
+		HasNoUplink: s.config.HasNoUplink, Resources: s.resources, Fetch: s.fetchFromPeers, OnChange: s.handleChange, BeforeDiscard: s.keepTruncated,
+		JournalBytesPerLog: min(tailjournal.DefaultBytesPerLog, int(s.resources.SegmentBytes()/4)),
+		IsConfirmed:        func() bool { return s.consensus.Status().Confirmed },
 	})
 	if err != nil {
 		return err
@@ -180,7 +214,7 @@ func (s *Store) openComponents() (err error) {
 	config.Memory, config.IsBelowReserve = s.config.Resources.Memory, s.reserve.IsFull
 	config.FS, config.Directory = s.config.FS, filepath.Join(s.config.Directory, raftDirectory)
 	config.KeepDropped, config.CheckState = s.keepDropped, s.compareWithLeader
-	config.Realm, config.Node, config.Members = s.config.Realm, s.config.Node, s.config.Members
+	config.Realm, config.Node, config.Members = cmp.Or(s.config.Roles.Initial, s.config.Realm), s.config.Node, s.config.Members
 	config.Network, config.Now, config.Machine = s.config.Network, s.config.Now, retryingMachine{Machine: s.machine, store: s}
 	config.ReadManifestTime = readManifestTime
 	s.consensus, err = consensus.Open(config)
@@ -197,7 +231,7 @@ func (s *Store) ClearCaches() {
 
 // buildPath returns a path below the store's part of the data directory.
 func (s *Store) buildPath(names ...string) string {
-	return filepath.Join(s.config.Directory, "store", filepath.Join(names...))
+	return filepath.Join(s.config.Directory, storeDirectory, filepath.Join(names...))
 }
 
 // Run runs consensus and the background work until ctx is done or one of them
@@ -209,6 +243,7 @@ func (s *Store) Run(ctx context.Context) error {
 		s.consensus.Run, s.resources.Run, s.runMirrorMonitors, s.runDiskMonitor,
 		s.runReadinessMonitor, s.runRepairs, s.runScrubber, s.unstageOnceBootstrapped, s.detectAbandonedRealm,
 		s.runComparisons, s.runDiscardMonitor, s.runArchiver, s.runRetention, s.runFloorWriter, s.runFileDeletion, s.runSalvageStateWriter,
+		s.runJournalCheckpoints, s.runPriority, s.runDemotion, s.runRecovery,
 	} {
 		group.Go(func() error {
 			if err := run(ctx); ctx.Err() == nil {
@@ -244,7 +279,9 @@ func (s *Store) Close() (err error) {
 func (s *Store) Realm() string { return s.config.Realm }
 
 // FormatVersion returns the realm's format version, as far as this node has applied its log.
-func (s *Store) FormatVersion() format.Version { return s.machine.View().FormatVersion() }
+func (s *Store) FormatVersion() format.Version {
+	return max(s.machine.View().FormatVersion(), format.Oldest)
+}
 
 // Consensus returns the node's member of the realm's Raft group.
 func (s *Store) Consensus() *consensus.Node { return s.consensus }
@@ -268,6 +305,9 @@ func (s *Store) AppendAll(requests []event.AppendRequest, done event.OutcomeHand
 			return err
 		}
 		if err := s.machine.View().CheckExpectedHistories(appends); err != nil {
+			return err
+		}
+		if err := s.machine.View().CheckAppendFormat(appends); err != nil {
 			return err
 		}
 		return s.reserve.CheckAdmission()
@@ -305,9 +345,10 @@ func (s *Store) commitWithResults(ctx context.Context, command []byte) ([]api.Ap
 func (s *Store) handleChange(change machine.Change) {
 	s.watchers.notifyEvents(change.Events)
 	s.reserve.CountWrittenBytes(change.Events)
+	s.observePriorityMarks()
 	if change.Snapshot {
 		s.readinessTarget.Store(nil)
-		s.watchers.notifyPrefix("")
+		s.watchers.notifyAll()
 	}
 	if change.Origins {
 		s.originsChanged.Broadcast()

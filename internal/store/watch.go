@@ -37,6 +37,8 @@ type watchers struct {
 	prefixLengths map[int]int
 	// selectiveCounts counts, by realm, the keys that select only some of its events. Those of the realm "" apply to all.
 	selectiveCounts map[string]int
+	// watchesByRealm has every key. Those of the realm "" end before the end of a realm name.
+	watchesByRealm map[string]map[*watch]bool
 }
 
 // add returns the watch of key, which the caller must pass to remove.
@@ -46,6 +48,7 @@ func (w *watchers) add(key watchKey) *watch {
 	if w.watches == nil {
 		w.watches, w.prefixLengths, w.selectiveCounts = map[watchKey]*watch{}, map[int]int{}, map[string]int{}
 		w.watchesByType = map[string]map[*watch]bool{}
+		w.watchesByRealm = map[string]map[*watch]bool{}
 	}
 	if w.watches[key] == nil {
 		w.watches[key] = &watch{key: key}
@@ -75,24 +78,34 @@ func (w *watchers) countWatch(counted *watch, delta int) {
 	default:
 		w.streamCount += delta
 	}
-	if realm, name := api.SplitStream(key.name); name != "" || key.types != "" {
+	realm, name := api.SplitStream(key.name)
+	if name != "" || key.types != "" {
 		addCount(w.selectiveCounts, realm, delta)
 	}
+	if realm == key.name {
+		realm = ""
+	}
+	indexWatch(w.watchesByRealm, realm, counted, delta > 0)
 }
 
 func (w *watchers) indexTypes(indexed *watch, isAdded bool) {
 	for eventType := range strings.SplitSeq(indexed.key.types, typeSeparator) {
-		watches := w.watchesByType[eventType]
-		switch {
-		case isAdded && watches == nil:
-			w.watchesByType[eventType] = map[*watch]bool{indexed: true}
-		case isAdded:
-			watches[indexed] = true
-		default:
-			delete(watches, indexed)
-			if len(watches) == 0 {
-				delete(w.watchesByType, eventType)
-			}
+		indexWatch(w.watchesByType, eventType, indexed, isAdded)
+	}
+}
+
+// indexWatch keeps no empty set in index.
+func indexWatch(index map[string]map[*watch]bool, key string, indexed *watch, isAdded bool) {
+	watches := index[key]
+	switch {
+	case isAdded && watches == nil:
+		index[key] = map[*watch]bool{indexed: true}
+	case isAdded:
+		watches[indexed] = true
+	default:
+		delete(watches, indexed)
+		if len(watches) == 0 {
+			delete(index, key)
 		}
 	}
 }
@@ -149,13 +162,25 @@ func (w *watchers) notifyHeaders(count int, getStream, getType func(index int) s
 	}
 }
 
-// notifyPrefix wakes the readers that select any stream with prefix.
-func (w *watchers) notifyPrefix(prefix string) {
+// notifyRealm wakes the readers that select any stream of realm.
+func (w *watchers) notifyRealm(realm string) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for key, found := range w.watches {
-		if strings.HasPrefix(key.name, prefix) || key.isPrefix && strings.HasPrefix(prefix, key.name) {
+	for found := range w.watchesByRealm[realm] {
+		found.Broadcast()
+	}
+	for found := range w.watchesByRealm[""] {
+		if strings.HasPrefix(realm, found.key.name) {
 			found.Broadcast()
 		}
+	}
+}
+
+// notifyAll wakes every reader.
+func (w *watchers) notifyAll() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for _, found := range w.watches {
+		found.Broadcast()
 	}
 }

@@ -20,17 +20,29 @@ const (
 	acceptRetryDelay = 50 * time.Millisecond
 )
 
+// ErrOtherProtocol is the result of Security.SecureServer if it has itself served the connection, whose client is not a node.
+var ErrOtherProtocol = errors.New("the connection has been served by another protocol")
+
 // Security encrypts a connection and proves the identity of its other end.
 type Security interface {
 	SecureClient(ctx context.Context, conn net.Conn) (net.Conn, Identity, error)
 	SecureServer(ctx context.Context, conn net.Conn) (net.Conn, Identity, error)
+	// RevocationDigest is equal at two ends that have the same revocations, and is not empty.
+	RevocationDigest() string
+	// MergeRevocations applies the result of EncodeRevocations at the other end, or refuses it.
+	EncodeRevocations() []byte
+	MergeRevocations(encoded []byte) error
 }
 
 // Endpoint implements Network for one listener. Set its exported fields before first use.
 type Endpoint struct {
 	Local Identity
+	// OtherName, unless it is empty, is the realm name of the peers that have yet to follow a promotion or a demotion, or have preceded this node.
+	OtherName string
 	// AcceptsOtherRealms selects the callers: nodes of other realms, or else only peers.
 	AcceptsOtherRealms bool
+	// AnyRealmChannel, unless empty, is exempt from that selection.
+	AnyRealmChannel Channel
 	// Security is nil for plain connections, on which identities are unproven.
 	Security Security
 	// DialSocket opens a socket; nil selects TCP.
@@ -41,6 +53,12 @@ type Endpoint struct {
 	MaxHandshakes int
 
 	handlers sync.Map
+}
+
+// isSameRealm reports whether two names are equal, or are both those of the local realm.
+func (e *Endpoint) isSameRealm(first, second string) bool {
+	isLocal := func(realm string) bool { return realm == e.Local.Realm || realm != "" && realm == e.OtherName }
+	return first == second || isLocal(first) && isLocal(second)
 }
 
 // Handle implements Network.
@@ -82,13 +100,13 @@ func (e *Endpoint) Serve(ctx context.Context, listener net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
-	pending := pendingHandshakes{byHost: map[string][]net.Conn{}}
+	pending := pendingHandshakes{byHost: map[string][]pendingSocket{}}
 	for {
 		stream, err := listener.Accept()
 		switch {
 		case err == nil:
 			stream = socket.Wrap(stream)
-			endHandshake := pending.addSocket(stream, cmp.Or(e.MaxHandshakes, DefaultMaxHandshakes))
+			endHandshake := pending.addSocket(ctx, stream, cmp.Or(e.MaxHandshakes, DefaultMaxHandshakes))
 			handlers.Go(func() { e.serveSocket(ctx, stream, endHandshake) })
 		case ctx.Err() != nil:
 			return nil
@@ -110,6 +128,9 @@ func (e *Endpoint) serveSocket(ctx context.Context, stream net.Conn, endHandshak
 	endHandshake()
 	if conn != nil {
 		defer conn.Close()
+	}
+	if errors.Is(err, ErrOtherProtocol) {
+		return
 	}
 	if err != nil {
 		logHandshakeFailure("inbound", stream.RemoteAddr().String(), err)

@@ -24,6 +24,8 @@ type hello struct {
 	Channel Channel      `json:"channel,omitempty"`
 	Refusal string       `json:"refusal,omitempty"`
 	Formats format.Range `json:"formats,omitzero"`
+	// Revocations is Security.RevocationDigest. It is empty without TLS, and from a node of format.V2.
+	Revocations string `json:"revocations,omitempty"`
 }
 
 func (e *Endpoint) newHello(channel Channel) hello {
@@ -31,8 +33,14 @@ func (e *Endpoint) newHello(channel Channel) hello {
 	if e.MinFormat != nil {
 		message.Formats.Min = max(message.Formats.Min, e.MinFormat())
 	}
+	if e.Security != nil {
+		message.Revocations = e.Security.RevocationDigest()
+	}
 	return message
 }
+
+// ErrRefused is the error of a Dial that has reached the expected node, which does not accept the connection.
+var ErrRefused = errors.New("refused the connection")
 
 func (h hello) identity() Identity { return Identity{Realm: h.Realm, Node: h.Node} }
 
@@ -87,7 +95,7 @@ func (e *Endpoint) runClientHandshake(ctx context.Context, stream net.Conn, expe
 	if err := e.checkClaim(reply.identity(), proven); err != nil {
 		return nil, err
 	}
-	if reply.Realm != expected.Realm || expected.Node != "" && reply.Node != expected.Node {
+	if !e.isSameRealm(reply.Realm, expected.Realm) || expected.Node != "" && reply.Node != expected.Node {
 		return nil, fmt.Errorf("reached node %q of realm %q, expected node %q of realm %q", reply.Node, reply.Realm, expected.Node, expected.Realm)
 	}
 	version, err := request.Formats.Negotiate(reply.Formats)
@@ -95,7 +103,10 @@ func (e *Endpoint) runClientHandshake(ctx context.Context, stream net.Conn, expe
 		return nil, fmt.Errorf("node %q: %w", reply.Node, err)
 	}
 	if reply.Refusal != "" {
-		return nil, fmt.Errorf("node %q refused the connection: %s", reply.Node, reply.Refusal)
+		return nil, fmt.Errorf("node %q %w: %s", reply.Node, ErrRefused, reply.Refusal)
+	}
+	if err := e.exchangeRevocations(stream, request, reply, true); err != nil {
+		return nil, err
 	}
 	return &Conn{Conn: stream, Remote: reply.identity(), Format: version}, nil
 }
@@ -119,14 +130,17 @@ func (e *Endpoint) runServerHandshake(ctx context.Context, stream net.Conn) (con
 	if err != nil {
 		reply.Refusal = err.Error()
 	}
-	return conn, handler, errors.Join(err, writeHello(stream, reply))
+	if err := errors.Join(err, writeHello(stream, reply)); err != nil {
+		return conn, nil, err
+	}
+	return conn, handler, e.exchangeRevocations(stream, request, reply, false)
 }
 
 func (e *Endpoint) selectHandler(request hello, proven Identity) (Handler, error) {
 	if err := e.checkClaim(request.identity(), proven); err != nil {
 		return nil, err
 	}
-	if (request.Realm != e.Local.Realm) != e.AcceptsOtherRealms {
+	if e.isSameRealm(request.Realm, e.Local.Realm) == e.AcceptsOtherRealms && (e.AnyRealmChannel == "" || request.Channel != e.AnyRealmChannel) {
 		return nil, fmt.Errorf("this port of realm %q does not accept nodes of realm %q", e.Local.Realm, request.Realm)
 	}
 	handler, found := e.handlers.Load(request.Channel)

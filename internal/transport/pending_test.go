@@ -4,7 +4,9 @@ import (
 	"context"
 	"io"
 	"net"
+	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -42,4 +44,43 @@ func TestIdleConnectionsAreBoundedAndKeepNoNodeOut(t *testing.T) {
 	require.NoError(t, conn.Close())
 	_, err = peer.runClientHandshake(t.Context(), slowPeer, server.Local, "echo")
 	require.NoError(t, err, "the oldest connection is of another host")
+}
+
+// pipeFromHost is a connection whose remote address is 10.0.0.hostNumber.
+type pipeFromHost struct {
+	net.Conn
+	hostNumber byte
+	isClosed   bool
+}
+
+func (p *pipeFromHost) RemoteAddr() net.Addr {
+	return &net.TCPAddr{IP: net.IPv4(10, 0, 0, p.hostNumber)}
+}
+
+func (p *pipeFromHost) Close() error {
+	p.isClosed = true
+	return nil
+}
+
+func TestYoungHandshakesOfManyHostsFinishBeforeFurtherOnesStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const maxCount = 2 * hostShareDivisor
+		pending, start := pendingHandshakes{byHost: map[string][]pendingSocket{}}, time.Now()
+		var streams []*pipeFromHost
+		addStream := func() (remove func()) {
+			streams = append(streams, &pipeFromHost{hostNumber: byte(len(streams) / 2)})
+			return pending.addSocket(t.Context(), streams[len(streams)-1], maxCount)
+		}
+		time.AfterFunc(time.Second, addStream())
+		for range maxCount {
+			addStream()
+		}
+		isClosed := func(stream *pipeFromHost) bool { return stream.isClosed }
+		require.False(t, slices.ContainsFunc(streams, isClosed))
+		require.GreaterOrEqual(t, time.Since(start), time.Second)
+
+		addStream()
+		require.True(t, slices.ContainsFunc(streams, isClosed), "an idle connection gives way")
+		require.InDelta(t, protectedHandshakeAge, time.Since(start), float64(admissionInterval))
+	})
 }

@@ -4,7 +4,6 @@ package analytics
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -35,7 +34,7 @@ type row struct {
 
 func readWithPython(t *testing.T, reader, source string) (rows []row, err error) {
 	var stderr bytes.Buffer
-	python := exec.CommandContext(t.Context(), cmp.Or(os.Getenv("REALMLOG_TEST_PYTHON"), "python3"), "read_table.py", reader, source)
+	python := exec.CommandContext(t.Context(), findPython(), "read_table.py", reader, source)
 	python.Env, python.Stderr = append(os.Environ(), "no_proxy=*"), &stderr
 	output, err := python.Output()
 	if err != nil {

@@ -86,6 +86,15 @@ func TestFailoverReplacesTheLeader(t *testing.T) {
 	}
 }
 
+func TestPromotionVerifiesEverySite(t *testing.T) {
+	t.Parallel()
+	result := runBenchmark[bench.PromotionResult](t, "promotion --sites=1 --emulated-sites=1 --nodes=1 --hq-nodes=1 --events=1000 --rate=50 --baseline=300ms --outage=500ms")
+	require.Greater(t, result.VerifiedEvents, uint64(2000))
+	require.Positive(t, result.LackedEvents)
+	require.Less(t, result.ReceivedEvents, result.LackedEvents+1000, "a site has sent its history again")
+	require.Positive(t, result.ShippingSeconds)
+}
+
 func TestRestartVerifiesTheRebuiltNode(t *testing.T) {
 	t.Parallel()
 	result := runBenchmark[bench.RestartResult](t, "restart --nodes=3 --events=3000 --streams=1000 --rate=50 --baseline=300ms")

@@ -44,10 +44,10 @@ func TestPartitionGridLeadsToWantsRunsAndLogs(t *testing.T) {
 
 	console := openPage(t, local.Node("hq-1").URL("/#/grid"))
 	console.waitForResult(cellLabels, "hq/report/01: failed",
-		"hq/rollup/01: built,hq/rollup/02: missing,hq/rollup/ü: built,site-01/rollup/01: missing,site-01/rollup/02: waiting")
+		"hq/rollup/01: built,hq/rollup/02: missing,hq/rollup/ü: built,site-01/rollup/01: unknown,site-01/rollup/02: waiting")
 	console.clickLink("site-01/rollup/02: waiting")
 	console.clickLink("remote")
-	console.waitForText("Want remote", "realm site-01 has not answered the request")
+	console.waitForText("Want remote", "no answer of realm site-01 has arrived")
 
 	console.clickLink("Partitions")
 	console.clickLink("hq/report/01: failed")

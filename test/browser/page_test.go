@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -29,12 +30,12 @@ type page struct {
 func openPage(t *testing.T, url string, extraOptions ...chromedp.ExecAllocatorOption) page {
 	executable, err := exec.LookPath(cmp.Or(os.Getenv("REALMLOG_TEST_BROWSER"), "chromium"))
 	require.NoError(t, err, "install chromium or set REALMLOG_TEST_BROWSER")
-	options := slices.Concat(chromedp.DefaultExecAllocatorOptions[:], extraOptions, []chromedp.ExecAllocatorOption{
+	options := slices.Concat(chromedp.DefaultExecAllocatorOptions[:], []chromedp.ExecAllocatorOption{
 		chromedp.ExecPath(executable), chromedp.StartTimeout(harness.Timeout), chromedp.WindowSize(1280, 900), chromedp.DisableGPU,
 		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
 		// Chromium refuses to start its sandbox as root.
 		chromedp.Flag("no-sandbox", os.Geteuid() == 0),
-	})
+	}, extraOptions)
 	allocator, stopBrowser := chromedp.NewExecAllocator(context.Background(), options...)
 	ctx, closeTab := chromedp.NewContext(allocator)
 	messages := chromedp.Console(ctx)
@@ -105,4 +106,14 @@ func (p page) clickLink(name string) {
 func (p page) openView(fragment string) {
 	p.t.Helper()
 	p.waitForResult(fmt.Sprintf("location.hash = %q", fragment))
+}
+
+// saveScreenshot writes NAME.png to the directory in REALMLOG_TEST_SCREENSHOTS, if that is set.
+func (p page) saveScreenshot(name string) {
+	p.t.Helper()
+	if directory := os.Getenv("REALMLOG_TEST_SCREENSHOTS"); directory != "" {
+		image, err := chromedp.Run(p.ctx, chromedp.CaptureScreenshot())
+		require.NoError(p.t, err)
+		require.NoError(p.t, os.WriteFile(filepath.Join(directory, name+".png"), image, 0o600))
+	}
 }

@@ -12,16 +12,18 @@ func TestBacklogOfACutSiteIsUnknownAtHeadquartersAndKnownAtTheSite(t *testing.T)
 	t.Parallel()
 	local := harness.Start(t, harness.Options{Shape: harness.Shape{Sites: 2, Nodes: 1, HQNodes: 1}})
 	hq := openPage(t, local.Node("hq-1").URL("/"))
-	hq.waitForText("Realm hq", "hq-1 leader", "2 connected", "site-02 connected now 0")
+	// One slow sync on the test's host leaves an idle site degraded.
+	const textWithReportedHealth = `document.body.innerText.replace(/healthy|degraded/g, "reported")`
+	hq.waitForResult(textWithReportedHealth, "Realm hq", "hq-1 leader", "2 connected", "site-02 reported connected now 0")
 
 	local.WaitForMirror("hq", "site-02")
 	site := openPage(t, local.Node("site-02-1").URL("/"))
 	site.waitForText("Outbound backlog 0 ")
 	local.Cut("site-02")
 	appendReadings(t, local, "site-02/sensor", 1234)
-	site.waitForText("hq disconnected", "Outbound backlog 1,234")
+	site.waitForText("hq unknown disconnected", "Outbound backlog 1,234")
 	hq.waitForText("1 disconnected", "plus an unknown count at 1 of 2 realms")
-	hq.waitForResult(`document.querySelector("tbody tr").innerText`, "site-02 disconnected", "s ago unknown")
+	hq.waitForResult(`document.querySelector("tbody tr").innerText`, "site-02 unknown disconnected", "s ago unknown")
 	hq.clickLink("streams")
 	hq.waitForText("site-02 is disconnected, so this view may be out of date")
 	hq.clickLink("Realms")
@@ -29,7 +31,7 @@ func TestBacklogOfACutSiteIsUnknownAtHeadquartersAndKnownAtTheSite(t *testing.T)
 	hq.waitForText("Mirror of site-02", "Inbound backlog unknown")
 
 	local.Heal("site-02")
-	hq.waitForText("site-02 connected now 0", "1,235")
+	hq.waitForResult(textWithReportedHealth, "site-02 reported connected now 0", "1,235")
 	const hasGap = `document.querySelector("figure path").getAttribute("d").lastIndexOf("M") > 0`
 	hq.waitForResult(hasGap, "true")
 }

@@ -58,7 +58,7 @@ func TestNamesAndPayloadsAreShownLiterally(t *testing.T) {
 	local := harness.Start(t, harness.Options{Shape: harness.Shape{HQNodes: 1}})
 	const stream = `hq/<mark>a</mark>/../b//ü "c"?d=1&e+f#100%`
 	appendEvents(t, local, stream,
-		api.NewEvent{ID: "<mark>id</mark>", Type: "<mark>Type</mark>", Data: []byte(`{"text":"<mark>&amp;</mark>","serial":9007199254740993,"price":1.50}`)},
+		api.NewEvent{ID: "<mark>id</mark>", Type: "<mark>Type</mark>", Data: []byte(`{"text":"<mark>&amp;</mark>","serial":9007199254740993,"price":1.50,"city":"Z\u00fcrich \\u00fc\u202e"}`)},
 		api.NewEvent{ID: "binary", Type: "Image", Data: []byte{0xff, 0x00}})
 	console := openPage(t, local.Node("hq-1").URL("/#/streams"))
 	console.clickLink(stream)
@@ -66,5 +66,6 @@ func TestNamesAndPayloadsAreShownLiterally(t *testing.T) {
 	console.waitForCount("mark", 0)
 	console.clickLink("<mark>Type</mark>")
 	console.waitForText(stream, "<mark>id</mark>", `"text": "<mark>&amp;</mark>"`, `"serial": 9007199254740993`, `"price": 1.50`)
+	console.waitForText(`"city": "Zürich \\u00fc\u202e"`)
 	console.waitForCount("mark", 0)
 }

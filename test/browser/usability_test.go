@@ -43,6 +43,10 @@ func TestGridHasTheLastHoursAndMarksAMissingOne(t *testing.T) {
 
 	console := openPage(t, local.Node("hq-1").URL("/#/grid"))
 	console.waitForResult(cellLabels, "failed,hq/rollup/2027-01-01T04: built", "02T13: built,hq/rollup/2027-01-02T14: missing,hq/rollup/2027-01-02T15: built")
+	console.saveScreenshot("grid")
+	phone := openPage(t, local.Node("hq-1").URL("/#/grid"), chromedp.WindowSize(390, 700))
+	phone.waitForResult(`((box) => box?.left > 0 && box.right <= innerWidth)(document.querySelector("a[title^='hq/rollup/2027-01-02T15']")?.getBoundingClientRect())`, "true")
+	phone.saveScreenshot("phone-grid")
 	console.clickLink("hq/rollup/2027-01-02T15: built")
 	console.waitForResult(`document.querySelector("a[download]")?.href`, "/v1/outputs/hq%2Frollup%2F2027-01-02T15")
 

@@ -26,7 +26,8 @@ func (c *originCheck) checkAvailability() {
 	slices.SortFunc(covered, func(a, b interval) int { return cmp.Compare(a.start, b.start) })
 	var coveredUntil, longestGap time.Duration
 	for _, next := range covered {
-		gap := min(next.start, c.manifest.LoadEnd) - coveredUntil
+		gapEnd := min(next.start, c.manifest.LoadEnd)
+		gap := gapEnd - coveredUntil - c.manifest.HostStalls.SumBetween(coveredUntil, gapEnd)
 		if gap > c.limits.MaxUnavailability {
 			c.addViolation(PromiseAvailability, "%s had a majority but acknowledged no append for %v from %v", c.origin, gap, c.manifest.Start.Add(coveredUntil))
 		}
@@ -55,7 +56,7 @@ func (c *originCheck) checkRefusalDelay(operation *Operation) {
 	if operation.Error != nil {
 		c.addCount("unroutable_append/"+string(operation.Error.Code), 1)
 	}
-	if operation.Return > end {
+	if operation.Return-c.manifest.HostStalls.SumBetween(operation.Call, operation.Return) > end {
 		c.rejectOperation(PromisePromptRefusal, operation, "no answer within %v although %s had been unreachable for %v", c.limits.MaxRefusalDelay, c.origin, c.limits.MaxLinkDetection)
 	}
 }

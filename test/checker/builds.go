@@ -34,11 +34,15 @@ var statesByLastType = map[string][]string{
 
 // checkBuildQuery checks the answer like a read of the item's stream: an event must
 // cause the state, and the event that ends it must not have been visible before the call.
+// A partition is tainted as soon as a taint reaches its run, also before its stream records that.
 func (c *originCheck) checkBuildQuery(operation *Operation) {
 	query := operation.BuildQuery
+	c.checkTaintIsPermanent(operation)
+	taintPosition := c.log.invalidations.positions[query.RunID]
+	isTainted := query.State == string(api.PartitionTainted) && taintPosition > 0
 	causesState := func(position api.Position) bool {
 		eventType := c.log.attributes[position-1].eventType.Value()
-		return slices.Contains(statesByLastType[eventType], query.State) && c.log.partitionRunIDs[position] == query.RunID
+		return (isTainted || slices.Contains(statesByLastType[eventType], query.State)) && c.log.partitionRunIDs[position] == query.RunID
 	}
 	hidden := c.log.streams[query.Stream]
 	if query.State != "" {
@@ -50,7 +54,28 @@ func (c *originCheck) checkBuildQuery(operation *Operation) {
 		c.observePosition(operation.Realm, hidden[version], operation)
 		hidden = slices.DeleteFunc(slices.Clone(hidden[version:]), causesState)
 	}
-	if observed := c.findObservedPosition(operation.Realm, operation); len(hidden) > 0 && hidden[0] <= observed {
+	// Another realm may have made that taint itself, and not have its import yet.
+	if isTainted && operation.Realm == c.origin {
+		c.observePosition(operation.Realm, taintPosition, operation)
+	}
+	observed := c.findObservedPosition(operation.Realm, operation)
+	if query.State == string(api.PartitionBuilt) && operation.Realm == c.origin && 0 < taintPosition && taintPosition <= observed {
+		c.rejectOperation(PromiseBuildState, operation, "the taint at position %d reaches the instance, and %d was visible before the call", taintPosition, observed)
+	}
+	if len(hidden) > 0 && hidden[0] <= observed {
 		c.rejectOperation(PromiseBuildState, operation, "position %d changes the state, and %d was visible before the call", hidden[0], observed)
+	}
+}
+
+// checkTaintIsPermanent refuses an instance that is built after its realm has answered that it is tainted.
+func (c *originCheck) checkTaintIsPermanent(operation *Operation) {
+	query := operation.BuildQuery
+	key := [2]string{operation.Realm, query.RunID}
+	taintedTime, wasTainted := c.taintedTimes[key]
+	switch {
+	case query.State == string(api.PartitionTainted) && !wasTainted:
+		c.taintedTimes[key] = operation.Return
+	case query.State == string(api.PartitionBuilt) && wasTainted && taintedTime < operation.Call:
+		c.rejectOperation(PromiseBuildState, operation, "an answer at %v has said that this instance is tainted", taintedTime)
 	}
 }

@@ -14,13 +14,15 @@ import (
 // ChainEventType is the type of every event of a chain.
 const ChainEventType = "Chained"
 
-// Restore is one replacement of all disks of a realm.
+// Restore is one replacement of all disks of a realm, or one promotion of its standby.
 type Restore struct {
 	Realm string        `json:"realm"`
 	Start time.Duration `json:"start"`
 	End   time.Duration `json:"end"`
 	// RequiredPosition is the highest position that the operator saw in the backup, or in an unfiltered copy that answered.
 	RequiredPosition api.Position `json:"required_position"`
+	// EndedHistory is set for a promotion, whose End is when the old data centre was fenced. Events of other histories must be kept.
+	EndedHistory api.HistoryID `json:"ended_history,omitzero"`
 	// IsOutdated is true if the backup is older than another restore of any realm, so that abandoned events can return.
 	IsOutdated bool `json:"is_outdated,omitzero"`
 }

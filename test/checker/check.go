@@ -54,7 +54,10 @@ func Check(directory string, limits Limits) (*Report, error) {
 		return nil, fmt.Errorf("the manifest in %s names no realm", directory)
 	}
 	c := &historyCheck{
-		Report:    &Report{Violations: map[Promise][]string{}, Counts: map[string]int{"faults": len(manifest.Faults), "cpu_shortages": len(manifest.CPUShortages)}},
+		Report: &Report{Violations: map[Promise][]string{}, Counts: map[string]int{
+			"faults": len(manifest.Faults), "cpu_shortages": len(manifest.CPUShortages),
+			"host_stall_milliseconds": int(manifest.HostStalls.SumBetween(0, manifest.LoadEnd).Milliseconds()),
+		}},
 		directory: directory, manifest: manifest, limits: limits, topology: newTopology(manifest), exported: newExportedPrefixes(manifest), logs: map[string]*realmLog{},
 	}
 	for _, realm := range manifest.Realms {
@@ -87,6 +90,10 @@ type originCheck struct {
 	log    indexedLog
 	// frontiers has, by reading realm, the positions that answers have shown.
 	frontiers map[string]frontier
+	// priorityFrontiers has those that reads of priority streams have shown, which only such reads must include.
+	priorityFrontiers map[string]frontier
+	// taintedTimes has, by reading realm and run ID, when an answer first said that the run is tainted.
+	taintedTimes map[[2]string]time.Duration
 	// openGroups has the operations of the groups that are still incomplete.
 	openGroups           map[string][]*Operation
 	acknowledgementTimes []time.Duration
@@ -96,7 +103,7 @@ type originCheck struct {
 func (h *historyCheck) loadOrigin(realm string, visit func(*LogEvent)) (*originCheck, error) {
 	c := &originCheck{
 		historyCheck: h, origin: realm, log: newIndexedLog(h.logs[realm]),
-		frontiers: map[string]frontier{}, openGroups: map[string][]*Operation{},
+		priorityFrontiers: map[string]frontier{}, frontiers: map[string]frontier{}, openGroups: map[string][]*Operation{}, taintedTimes: map[[2]string]time.Duration{},
 	}
 	runs := newRunCheck(h.Report, realm)
 	err := readSection(h.directory, realm, SectionLog, func(event *LogEvent) {

@@ -43,6 +43,7 @@ func TestHistoryWithEveryPermittedAnomalyPasses(t *testing.T) {
 	h.addBuildQueries(hq, wantStream, "", "", "waiting")
 	h.storeBuildEvents(partitionStream, "2", "PartitionBuilding", "PartitionBuilt", "PartitionTainted")
 	h.addBuildQueries(site, partitionStream, "2", "built", "built", "tainted")
+	h.addBuildQueries(site, h.storeTaintedLineage(), "consumer", "built", "tainted")
 	h.manifest.LoadEnd = time.Hour
 	h.manifest.Faults = []Fault{
 		{RealmWithoutMajority: site, Start: time.Minute, End: time.Hour}, {RealmWithoutMajority: hq, End: time.Hour},
@@ -261,6 +262,18 @@ var badHistories = map[Promise]map[string]func(h *testHistory){
 			h.storeBuildEvents(partitionStream, "1", "PartitionBuilt")
 			h.addBuildQueries(site, partitionStream, "2", "built")
 		},
+		"tainted without a taint": func(h *testHistory) {
+			h.storeBuildEvents(partitionStream, "1", "PartitionBuilt")
+			h.addBuildQueries(site, partitionStream, "1", "tainted")
+		},
+		"consumer of a tainted instance is built again": func(h *testHistory) {
+			h.addBuildQueries(hq, h.storeTaintedLineage(), "consumer", "tainted", "built")
+		},
+		"consumer of a tainted instance is built after a later append": func(h *testHistory) {
+			stream := h.storeTaintedLineage()
+			h.addAppend(nextPart)
+			h.addBuildQueries(site, stream, "consumer", "built")
+		},
 		"tainted instance is built": func(h *testHistory) {
 			h.storeBuildEvents(partitionStream, "1", "PartitionBuilt", "PartitionTainted")
 			h.addBuildQueries(site, partitionStream, "1", "tainted", "built")
@@ -312,4 +325,15 @@ func TestIncompleteManifestIsAnError(t *testing.T) {
 		_, err = Check(writer.Directory, DefaultLimits)
 		require.ErrorContains(t, err, expected)
 	}
+}
+
+func TestPriorityReadBindsOnlyLaterPriorityReads(t *testing.T) {
+	h := newTestHistory()
+	_, name := api.SplitStream(streamA)
+	h.manifest.PriorityPrefixes = map[string][]string{hq: {name}}
+	h.addRead(hq, streamA, 1)
+	h.addReplay(hq, Replay{Origin: site, End: true}, 1)
+	require.NoError(t, h.checkHistory(t).Err())
+	h.addRead(hq, streamA, 0)
+	require.ErrorContains(t, h.checkHistory(t).Err(), string(PromiseMonotonicReads))
 }

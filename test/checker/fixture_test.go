@@ -152,6 +152,17 @@ func (h *testHistory) storeBuildEvents(stream, runID string, eventTypes ...strin
 	}
 }
 
+// storeTaintedLineage builds q from source, and then taints that. The taint has no step yet.
+func (h *testHistory) storeTaintedLineage() (consumerStream string) {
+	h.storeRun("input", "source", "w1", typeRunScheduled, typeRunStarted, typeRunSucceeded)
+	scheduled, _ := json.Marshal(ScheduledRun{Partition: "site/scope/q", WantIDs: []string{"w2"}, Inputs: []api.Instance{{RunID: "input"}}})
+	h.storeEvent("site/build/run/consumer", api.NewEvent{ID: "1", Type: typeRunScheduled, Data: scheduled}).EndsAppend = true
+	h.storeRun("consumer", "q", "w2", typeRunStarted, typeRunSucceeded)
+	h.storeBuildEvents("site/build/partition/scope/q", "consumer", "PartitionBuilding", "PartitionBuilt")
+	h.storeEvent("site/build/taint/t", api.NewEvent{ID: "1", Type: "TaintCreated", Data: []byte(`{"partition": "site/scope/source"}`)}).EndsAppend = true
+	return "site/build/partition/scope/q"
+}
+
 // addBuildQueries adds one query in realm for each of states.
 func (h *testHistory) addBuildQueries(realm, stream, runID string, states ...string) {
 	for _, state := range states {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/test/hoststall"
 )
 
 // Manifest describes a run. Every time.Duration in a history that denotes an
@@ -31,10 +32,14 @@ type Manifest struct {
 	HasAllFaults bool `json:"has_all_faults,omitzero"`
 	// CPUShortages has, with HasAllFaults, the times at which threads may have waited for a core.
 	CPUShortages []time.Duration `json:"cpu_shortages,omitzero"`
+	// HostStalls has, with HasAllFaults, the periods that the host has withheld from its processes.
+	HostStalls hoststall.Stalls `json:"host_stalls,omitzero"`
 	// GrantedPrefixes select the streams that the user of a restricted Operation may read and append to.
 	GrantedPrefixes []string `json:"granted_prefixes,omitzero"`
 	// Exports has, by origin, the only prefixes that other realms receive. They do not change, and the run has no builds.
 	Exports map[string][]string `json:"exports,omitzero"`
+	// PriorityPrefixes has, by reading realm, the prefixes of the priority streams of the realms that dial it, without "REALM/". They do not change.
+	PriorityPrefixes map[string][]string `json:"priority_prefixes,omitzero"`
 	// HasRetention is true if nodes delete old events.
 	HasRetention bool `json:"has_retention,omitzero"`
 	// Readers is set if the load consists of chains instead of groups. Only such a run has Restores and CopiedOutputs.
@@ -107,6 +112,8 @@ type Operation struct {
 	IsRestricted bool `json:"is_restricted,omitzero"`
 	// IsKurrentDB is true if the answer has no positions, seals or duplicate flag, as in that protocol.
 	IsKurrentDB bool `json:"is_kurrentdb,omitzero"`
+	// IsKafka is true if the answer has commit times in milliseconds, and no saves of consumers, as in that protocol.
+	IsKafka bool `json:"is_kafka,omitzero"`
 	// HasTextError is true if the client reports an error as text, without Stream and CurrentVersion.
 	HasTextError bool `json:"has_text_error,omitzero"`
 	// ConfirmedPosition is what Realm has committed of the log, by the status that the log's own realm answered.
@@ -217,16 +224,30 @@ type LogEvent struct {
 	Fingerprint uint64 `json:"fingerprint"`
 	// KurrentFingerprint is the Fingerprint of the event as the KurrentDB protocol returns it.
 	KurrentFingerprint uint64 `json:"kurrent_fingerprint"`
+	// KafkaFingerprint is the same for the Kafka protocol.
+	KafkaFingerprint uint64 `json:"kafka_fingerprint"`
+	// SentSelection is nil if every realm reads the event as it is stored.
+	SentSelection *SentSelection `json:"sent_selection,omitzero"`
 	// OperationID is the operation that wrote the event; 0 for other writers.
 	OperationID uint64 `json:"operation_id,omitzero"`
 	// Run is the data of a RunScheduled event.
 	Run ScheduledRun `json:"run,omitzero"`
 	// PartitionRunID is the run that an event of a partition names.
 	PartitionRunID string `json:"partition_run_id,omitzero"`
+	// TaintedPartition is the partition that a TaintCreated event names.
+	TaintedPartition string `json:"tainted_partition,omitzero"`
+}
+
+// SentSelection has the fingerprints of a selection of exports in the copy of its subscriber, Realm.
+type SentSelection struct {
+	Realm              string `json:"realm"`
+	Fingerprint        uint64 `json:"fingerprint"`
+	KurrentFingerprint uint64 `json:"kurrent_fingerprint"`
 }
 
 // ScheduledRun has the public fields of a RunScheduled event.
 type ScheduledRun struct {
-	Partition string   `json:"partition"`
-	WantIDs   []string `json:"want_ids"`
+	Partition string         `json:"partition"`
+	WantIDs   []string       `json:"want_ids"`
+	Inputs    []api.Instance `json:"inputs,omitzero"`
 }

@@ -23,16 +23,26 @@ type eventAttributes struct {
 	stream, eventType  unique.Handle[string]
 	commitMicroseconds int64
 	kurrentFingerprint uint64
+	kafkaFingerprint   uint64
+	sentSelection      *SentSelection
 }
 
 // appendExpected adds the event at position to spans, as the client of operation returns it.
 func (l *realmLog) appendExpected(spans []Span, operation *Operation, position api.Position, cursor api.Cursor) []Span {
 	event := &l.attributes[position-1]
 	origin, _ := api.SplitStream(event.stream.Value())
-	if operation.IsKurrentDB {
-		return appendToSpans(spans, origin, 0, cursor, event.kurrentFingerprint)
+	fingerprint, kurrentFingerprint := l.fingerprints[position-1], event.kurrentFingerprint
+	if sent := event.sentSelection; sent != nil && sent.Realm == operation.Realm {
+		fingerprint = sent.Fingerprint
+		kurrentFingerprint = sent.KurrentFingerprint
 	}
-	return appendToSpans(spans, origin, position, cursor, l.fingerprints[position-1])
+	if operation.IsKafka {
+		fingerprint = event.kafkaFingerprint
+	}
+	if operation.IsKurrentDB {
+		return appendToSpans(spans, origin, 0, cursor, kurrentFingerprint)
+	}
+	return appendToSpans(spans, origin, position, cursor, fingerprint)
 }
 
 func (l *realmLog) end() api.Position { return api.Position(len(l.fingerprints)) }
@@ -55,6 +65,7 @@ type indexedLog struct {
 	groups map[string][]string
 	// partitionRunIDs has each LogEvent.PartitionRunID that is set.
 	partitionRunIDs map[api.Position]string
+	invalidations   invalidations
 }
 
 type storedEvent struct {
@@ -63,7 +74,10 @@ type storedEvent struct {
 }
 
 func newIndexedLog(log *realmLog) indexedLog {
-	return indexedLog{realmLog: log, streams: map[string][]api.Position{}, groups: map[string][]string{}, partitionRunIDs: map[api.Position]string{}}
+	return indexedLog{
+		realmLog: log, streams: map[string][]api.Position{}, groups: map[string][]string{},
+		partitionRunIDs: map[api.Position]string{}, invalidations: newInvalidations(),
+	}
 }
 
 func (l *indexedLog) eventAt(position api.Position) *storedEvent { return &l.events[position-1] }
@@ -112,10 +126,11 @@ func (c *originCheck) addLogEvent(event *LogEvent) {
 	if event.PartitionRunID != "" {
 		log.partitionRunIDs[position] = event.PartitionRunID
 	}
+	log.invalidations.addEvent(event)
 	log.streams[event.Stream] = append(log.streams[event.Stream], position)
 	log.fingerprints, log.endsAppend = append(log.fingerprints, event.Fingerprint), append(log.endsAppend, event.EndsAppend)
 	log.events = append(log.events, storedEvent{Content: event.Content, operationID: event.OperationID})
-	log.attributes = append(log.attributes, eventAttributes{unique.Make(event.Stream), unique.Make(event.Type), event.Time.UnixMicro(), event.KurrentFingerprint})
+	log.attributes = append(log.attributes, eventAttributes{unique.Make(event.Stream), unique.Make(event.Type), event.Time.UnixMicro(), event.KurrentFingerprint, event.KafkaFingerprint, event.SentSelection})
 }
 
 func (c *originCheck) checkWholeLog() {

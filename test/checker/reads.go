@@ -2,6 +2,7 @@ package checker
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/kolvana/realmlog/api"
 )
@@ -58,12 +59,29 @@ func (c *originCheck) checkRead(operation *Operation) {
 	if isSealed := c.log.isSealedAt(read.Stream, read.LastVersion); !slices.Equal(read.Spans, expected) || read.Sealed != isSealed && !operation.IsKurrentDB {
 		c.rejectOperation(contentPromise, operation, "expected sealed %t and spans %+v", isSealed, expected)
 	}
-	if observed := c.findObservedPosition(operation.Realm, operation); !read.Stale && len(hidden) > 0 && hidden[0] <= observed {
+	observed, hasPriority := c.findObservedPosition(operation.Realm, operation), c.isPriorityRead(operation)
+	if hasPriority {
+		observed = max(observed, api.Position(c.priorityFrontiers[operation.Realm].findValueBefore(operation.Call)))
+	}
+	if !read.Stale && len(hidden) > 0 && hidden[0] <= observed {
 		c.rejectOperation(recencyPromise, operation, "position %d is missing although %d was visible before the call", hidden[0], observed)
 	}
-	if len(visible) > 0 {
+	switch {
+	case len(visible) == 0:
+	case hasPriority:
+		position := c.log.findAppendEnd(visible[len(visible)-1])
+		c.priorityFrontiers[operation.Realm] = c.priorityFrontiers[operation.Realm].raiseTo(uint64(position), operation.Return)
+		c.log.observedEnd = max(c.log.observedEnd, position)
+	default:
 		c.observePosition(operation.Realm, visible[len(visible)-1], operation)
 	}
+}
+
+// isPriorityRead reports whether the stream read of operation can be ahead of the mirror.
+func (c *originCheck) isPriorityRead(operation *Operation) bool {
+	_, name := api.SplitStream(operation.Read.Stream)
+	return operation.Realm != c.origin && !operation.IsKurrentDB &&
+		slices.ContainsFunc(c.manifest.PriorityPrefixes[operation.Realm], func(prefix string) bool { return strings.HasPrefix(name, prefix) })
 }
 
 // selectPage returns the positions that read must return of a stream with the given positions.

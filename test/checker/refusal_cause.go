@@ -5,7 +5,20 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/test/hoststall"
 )
+
+// minHostStall is the stalled time within one second that can cause an election or a timeout.
+const minHostStall = 500 * time.Millisecond
+
+// hasHostStall reports whether a second between start and end had minHostStall.
+func (h *historyCheck) hasHostStall(start, end time.Duration) bool {
+	stalls := h.manifest.HostStalls
+	return slices.ContainsFunc(stalls, func(stall hoststall.Stall) bool {
+		first := max(stall.Start, start)
+		return stalls.SumBetween(first, min(first+time.Second, end)) >= minHostStall
+	})
+}
 
 func (f Fault) overlaps(start, end time.Duration) bool { return f.Start <= end && start <= f.End }
 
@@ -19,7 +32,7 @@ func (f Fault) mayFailNode(realm, node string) bool {
 
 // checkRefusalCause requires a fault for each refusal with one of faultCodes, during the call or within MaxRecovery before it.
 // An append, read or listing of the receiving realm's own streams needs a fault of that realm's nodes.
-// A shortage of CPU time counts as a fault of all nodes, because it can cause an election or a timeout.
+// A shortage of CPU time or a stall of the host counts as a fault of all nodes, because it can cause an election or a timeout.
 func (h *historyCheck) checkRefusalCause(operation *Operation, isRemote bool) {
 	if !h.manifest.HasAllFaults {
 		return
@@ -40,6 +53,7 @@ func (h *historyCheck) checkRefusalCause(operation *Operation, isRemote bool) {
 	}
 	start := operation.Call - h.limits.MaxRecovery
 	hasCause = hasCause || slices.ContainsFunc(h.manifest.CPUShortages, func(sample time.Duration) bool { return start <= sample && sample <= operation.Return })
+	hasCause = hasCause || h.hasHostStall(start, operation.Return)
 	switch operation.Error.Code {
 	case api.CodeDiskFull:
 		hasCause = hasFullDisk

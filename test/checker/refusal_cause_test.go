@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/test/hoststall"
 )
 
 // addRefusedAppend adds an append to the site that realm refuses with code, from second 20 to returnTime.
@@ -101,5 +102,38 @@ func TestLateRefusalIsSkippedOnlyNearAFaultThatCanDelayIt(t *testing.T) {
 				require.Contains(t, report.Violations, PromisePromptRefusal)
 			}
 		})
+	}
+}
+
+func TestOnlyALongAndRecentHostStallExplainsARefusal(t *testing.T) {
+	for name, c := range map[string]struct {
+		milliseconds [][2]time.Duration
+		isValid      bool
+	}{
+		"long before the call":  {[][2]time.Duration{{0, 10_000}}, false},
+		"before the call":       {[][2]time.Duration{{0, 10_500}}, true},
+		"during the call":       {[][2]time.Duration{{20_000, 30_000}}, true},
+		"after the call":        {[][2]time.Duration{{21_000, 30_000}}, false},
+		"short and rare stalls": {[][2]time.Duration{{12_000, 12_400}, {14_000, 14_400}, {20_000, 20_400}}, false},
+		"successive stalls":     {[][2]time.Duration{{12_000, 12_300}, {12_450, 12_750}}, true},
+	} {
+		h := newTestHistory()
+		h.manifest.HasAllFaults = true
+		for _, period := range c.milliseconds {
+			h.manifest.HostStalls = append(h.manifest.HostStalls, hoststall.Stall{Start: period[0] * time.Millisecond, End: period[1] * time.Millisecond})
+		}
+		h.addRefusedAppend(site, api.CodeUnavailable, 21*time.Second)
+		require.Equal(t, c.isValid, h.checkHistory(t).Err() == nil, name)
+	}
+}
+
+func TestOnlyTheStalledTimeOfACallExtendsItsRefusalDelay(t *testing.T) {
+	for stallEnd, isValid := range map[time.Duration]bool{20 * time.Second: false, 21 * time.Second: false, 22 * time.Second: true} {
+		h := newTestHistory()
+		h.addRefusedAppend(hq, api.CodeOwnerUnreachable, 25*time.Second)
+		h.manifest.Links = []Link{{site, hq}}
+		h.manifest.Faults = []Fault{{BlockedLink: Link{site, hq}, End: time.Minute}}
+		h.manifest.HostStalls = hoststall.Stalls{{Start: 10 * time.Second, End: stallEnd}}
+		require.Equal(t, isValid, h.checkHistory(t).Err() == nil, "stall until %v", stallEnd)
 	}
 }

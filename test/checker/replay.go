@@ -54,6 +54,9 @@ func (o *Operation) showsHead() bool {
 
 // selectsEvent reports whether the filters and the user of a replay select event.
 func (h *historyCheck) selectsEvent(operation *Operation, event *eventAttributes) bool {
+	if _, name := api.SplitStream(event.stream.Value()); operation.IsKafka && strings.HasPrefix(name, api.ConsumerStreamPrefix) {
+		return false
+	}
 	r, commitTime := operation.Replay, time.UnixMicro(event.commitMicroseconds)
 	return r.selectsStream(event.stream.Value()) && h.isGranted(operation, event.stream.Value()) && h.exported.hasStream(operation.Realm, event.stream.Value()) &&
 		(r.Types == nil || slices.Contains(r.Types, event.eventType.Value())) &&

@@ -50,7 +50,13 @@ func (h *historyCheck) checkRestores() (err error) {
 		}
 	}
 	c.addCount("copied_outputs", len(h.manifest.CopiedOutputs))
-	c.addCount("restores", len(h.manifest.Restores))
+	for _, restore := range h.manifest.Restores {
+		if restore.EndedHistory != 0 {
+			c.addCount("promotions", 1)
+		} else {
+			c.addCount("restores", 1)
+		}
+	}
 	return errors.Join(err, h.checkJobProcesses())
 }
 
@@ -92,7 +98,8 @@ func (c *restoreCheck) checkChainAppend(sent *ChainAppend) {
 	outcome := "ok"
 	origin, _ := api.SplitStream(sent.Event.Stream)
 	mayLoseEvent := func(restore Restore) bool {
-		return restore.Realm == origin && sent.Call < restore.End && sent.Event.Position > restore.RequiredPosition
+		isOfOtherHistory := restore.EndedHistory != 0 && sent.Event.History != 0 && sent.Event.History != restore.EndedHistory
+		return restore.Realm == origin && !isOfOtherHistory && sent.Call < restore.End && sent.Event.Position > restore.RequiredPosition
 	}
 	if sent.Error != nil {
 		outcome = string(sent.Error.Code)

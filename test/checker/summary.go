@@ -1,10 +1,12 @@
 package checker
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/google/uuid"
 	"github.com/zeebo/xxh3"
@@ -31,6 +33,18 @@ func SummarizeAppends(appends []api.StreamAppend) (summaries []StreamAppend) {
 	return summaries
 }
 
+// summarizeSentSelection returns nil unless event is a selection of exports that its origin stores in an array. Its subscriber gets the element.
+func summarizeSentSelection(event api.Event) *SentSelection {
+	_, name := api.SplitStream(event.Stream)
+	subscriber, isSelection := strings.CutPrefix(name, "$exports/")
+	if !isSelection || !bytes.HasPrefix(event.Data, []byte("[{")) || !bytes.HasSuffix(event.Data, []byte("}]")) {
+		return nil
+	}
+	event.Data = event.Data[1 : len(event.Data)-1]
+	realm, _ := api.SplitStream(subscriber)
+	return &SentSelection{Realm: realm, Fingerprint: computeFingerprint(&event), KurrentFingerprint: computeKurrentFingerprint(event)}
+}
+
 func computeFingerprint(event *api.Event) uint64 {
 	buffer := make([]byte, 0, 72)
 	for _, field := range [...]uint64{
@@ -54,19 +68,30 @@ func computeKurrentFingerprint(event api.Event) uint64 {
 	return computeFingerprint(&event)
 }
 
+// computeKafkaFingerprint applies the mapping of docs/kafka.md.
+func computeKafkaFingerprint(event api.Event) uint64 {
+	event.Time = event.Time.Truncate(time.Millisecond)
+	return computeFingerprint(&event)
+}
+
 // SummarizeLogEvent returns the recorded form of an event in a final log.
 func SummarizeLogEvent(event *api.Event) LogEvent {
 	summary := LogEvent{
 		Content: summarizeContent(&event.NewEvent), Stream: event.Stream, Version: event.Version, Position: event.Position,
 		Type: event.Type, Time: event.Time, EndsAppend: event.EndsAppend, Fingerprint: computeFingerprint(event),
-		KurrentFingerprint: computeKurrentFingerprint(*event),
+		KurrentFingerprint: computeKurrentFingerprint(*event), SentSelection: summarizeSentSelection(*event),
+		KafkaFingerprint: computeKafkaFingerprint(*event),
 	}
 	// A malformed value stays zero, which the checks report.
 	summary.OperationID, _ = strconv.ParseUint(string(event.Metadata), 10, 64)
-	if event.Type == typeRunScheduled {
+	var instance api.Instance
+	switch {
+	case event.Type == typeRunScheduled:
 		_ = json.Unmarshal(event.Data, &summary.Run)
-	} else if strings.HasPrefix(event.Type, "Partition") {
-		var instance api.Instance
+	case event.Type == "TaintCreated":
+		_ = json.Unmarshal(event.Data, &instance)
+		summary.TaintedPartition = instance.Partition
+	case strings.HasPrefix(event.Type, "Partition"):
 		_ = json.Unmarshal(event.Data, &instance)
 		summary.PartitionRunID = instance.RunID
 	}

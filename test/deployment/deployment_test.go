@@ -2,6 +2,7 @@
 package deployment_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -25,7 +26,19 @@ const (
 	scriptTimeout = 5 * harness.Timeout
 )
 
-var shellBlockPattern = regexp.MustCompile("(?s)```sh\n(.*?)```")
+var (
+	shellBlockPattern = regexp.MustCompile("(?s)```sh\n(.*?)```")
+	machinesPattern   = regexp.MustCompile(`^# On (10\.0\.\d+\.)(\d+)(?: to 10\.0\.\d+\.(\d+))?`)
+)
+
+// selectMachines runs a block whose first line names machines on each of them.
+func selectMachines(block string) string {
+	match := machinesPattern.FindStringSubmatch(block)
+	if match == nil {
+		return block
+	}
+	return fmt.Sprintf("run_block() {\n%s}\nfor host in %s{%s..%s}; do run_on_machine \"$host\"; done\n", block, match[1], match[2], cmp.Or(match[3], match[2]))
+}
 
 func readFile(t *testing.T, pathElements ...string) string {
 	t.Helper()
@@ -52,14 +65,14 @@ func runScript(t *testing.T, directory, script string, arguments ...string) stri
 func buildDeploymentScript(t *testing.T, manual string) string {
 	script := "export PATH=$PWD:$PATH no_proxy='*'\n" + readFile(t, "testdata", "local_machines.sh")
 	for _, block := range shellBlockPattern.FindAllStringSubmatch(manual, -1) {
-		script += block[1]
+		script += selectMachines(block[1])
 	}
 	ports := []string{":7401", ":7402", ":7403", ":7480"}
 	replacements, firstPort := []string{"10.0.", "127.0."}, harness.ReservePorts(t, len(ports))
 	for index, port := range ports {
 		replacements = append(replacements, port, fmt.Sprintf(":%d", firstPort+index))
 	}
-	var rewriteExamples string
+	rewriteExamples := fmt.Sprintf("first_port=%d\n", firstPort) + "sed -i 's/^enrollment:/&\\n  check_interval: 2s/' deploy/examples/hq.yaml\n"
 	for index := 0; index < len(replacements); index += 2 {
 		rewriteExamples += fmt.Sprintf("sed -i 's/%s/%s/g' deploy/examples/*\n", regexp.QuoteMeta(replacements[index]), replacements[index+1])
 	}
@@ -77,7 +90,7 @@ func deployAndRunMainJob(t *testing.T, directory string) {
 	require.Contains(t, events, "RunSucceeded")
 	require.True(t, events == readFile(t, directory, "hq.events"), "hq.events differs from site.events")
 	require.JSONEq(t, readFile(t, directory, "site.output"), readFile(t, directory, "hq.output"))
-	require.NotRegexp(t, "rlt_|PRIVATE KEY", output+events+runScript(t, directory, "cat logs/*"))
+	require.NotRegexp(t, "rlt_|rlj_|PRIVATE KEY", output+events+runScript(t, directory, "cat logs/*"))
 }
 
 func TestOperationsManualWithReleaseArchive(t *testing.T) {

@@ -15,11 +15,6 @@ import (
 	"github.com/kolvana/realmlog/test/harness"
 )
 
-// acceptLoss lets sites delete the events that the archive has lost.
-func (f archiveFleet) acceptLoss() {
-	require.NoError(f.t, os.WriteFile(filepath.Join(strings.TrimPrefix(f.url, "file://"), "accept-loss"), nil, 0o600))
-}
-
 func TestSiteKeepsTheEventsThatHeadquartersHasLostWithItsArchive(t *testing.T) {
 	const siteNode = placedSite + "-1"
 	local := startRetentionFleet(t, harness.Shape{Sites: 1, Nodes: 1, HQNodes: 1})
@@ -36,14 +31,11 @@ func TestSiteKeepsTheEventsThatHeadquartersHasLostWithItsArchive(t *testing.T) {
 	local.waitUntilWithinBudget()
 	local.Stop("hq-1")
 	local.unmountArchive()
-	require.NoError(t, os.WriteFile(filepath.Join(strings.TrimPrefix(local.url, "file://"), "new-archive"), nil, 0o600))
 	local.Restart("hq-1")
-	local.appendEvents(placedSite, 1)
-	local.waitUntilArchived()
 
 	requireKeptEvents := func() {
 		status := local.WaitForStatus(siteNode, func(status api.Status) bool {
-			return strings.Contains(status.Storage.Blocker, "accept-loss") || findStoredLog(status, placedSite).FirstLocalPosition > 1
+			return strings.Contains(status.Storage.Blocker, "no deletion permit") || findStoredLog(status, placedSite).FirstLocalPosition > 1
 		})
 		require.EqualValues(t, 1, findStoredLog(status, placedSite).FirstLocalPosition)
 	}
@@ -56,7 +48,7 @@ func TestSiteKeepsTheEventsThatHeadquartersHasLostWithItsArchive(t *testing.T) {
 	requireKeptEvents()
 	local.WaitForStatus("hq-1", func(status api.Status) bool {
 		return len(status.Mirrors) > 0 && slices.ContainsFunc(status.Mirrors[0].Health.Problems, func(problem api.HealthProblem) bool {
-			return problem.Kind == "retention_blocked" && strings.Contains(problem.Message, "accept-loss")
+			return problem.Kind == "retention_blocked"
 		})
 	})
 	waitForHealth(api.HealthDegraded)
@@ -64,8 +56,13 @@ func TestSiteKeepsTheEventsThatHeadquartersHasLostWithItsArchive(t *testing.T) {
 	restartSite(store.MinRetentionBytes)
 	requireKeptEvents()
 
+	require.NoError(t, os.WriteFile(filepath.Join(strings.TrimPrefix(local.url, "file://"), "new-archive"), nil, 0o600))
+	local.WaitForStatus("hq-1", func(status api.Status) bool { return len(status.Storage.Gaps) > 0 })
+
+	// The site deletes its events only once headquarters has archived them again.
 	local.Heal(placedSite)
-	local.acceptLoss()
 	local.WaitForStatus(siteNode, func(status api.Status) bool { return findStoredLog(status, placedSite).FirstLocalPosition > 1 })
+	require.Empty(t, local.FetchStatus("hq-1").Storage.Gaps)
+	require.Greater(t, len(local.replay("hq-1", placedSite)), budgetEvents+budgetEvents/8)
 	waitForHealth(api.HealthHealthy)
 }

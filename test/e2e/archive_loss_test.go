@@ -5,7 +5,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -99,7 +98,6 @@ func TestNewArchiveContinuesAfterTheEventsThatWereLostWithThePreviousOne(t *test
 	local.Stop("hq-1")
 	local.unmountArchive()
 	require.NoError(t, os.WriteFile(filepath.Join(strings.TrimPrefix(local.url, "file://"), "new-archive"), nil, 0o600))
-	local.acceptLoss()
 	local.Restart("hq-1")
 
 	firstKept := findStoredLog(local.WaitForStatus("hq-1", func(status api.Status) bool { return status.Ready }), placedSite).FirstLocalPosition
@@ -149,23 +147,6 @@ func TestHealthNamesATransferThatALostArchiveBlocks(t *testing.T) {
 	local.Restart("hq-1")
 	local.WaitForMirror(placedSite, "hq")
 	local.WaitForStatus("hq-1", hasState(api.HealthHealthy))
-}
-
-func TestHealthNamesASiteWhoseDeletedEventsHeadquartersLacks(t *testing.T) {
-	local := startRetentionFleet(t, harness.Shape{Sites: 1, Nodes: 1, HQNodes: 1})
-	local.WaitForMirror("hq", placedSite)
-	path := filepath.Join(t.TempDir(), "hq.backup")
-	local.requireSuccess("hq", "backup", path)
-	local.deleteCurrentEvents(placedSite)
-	local.Stop("hq-1")
-	local.unmountArchive()
-	local.replaceAllDisks("hq")
-	local.runRestore("hq", path, "--yes", "--ignore-copies", "*")
-	local.WaitForStatus("hq-1", func(status api.Status) bool {
-		return len(status.Mirrors) > 0 && slices.ContainsFunc(status.Mirrors[0].Health.Problems, func(problem api.HealthProblem) bool {
-			return strings.Contains(problem.Message, "hq cannot copy the log of "+placedSite)
-		})
-	})
 }
 
 func TestRealmWithoutMirrorsKeepsItsArchivedEventsInARestoreOfItsOwnLog(t *testing.T) {

@@ -16,7 +16,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/node"
 	"github.com/kolvana/realmlog/internal/orchestrator/buildtest"
 	"github.com/kolvana/realmlog/test/harness"
@@ -74,38 +73,6 @@ func TestJobDirectoryReachesOnlyItsSitesAndRunsWhileCutOff(t *testing.T) {
 		chunks := slices.DeleteFunc(local.ReadStoredMirrors(nodeName, "hq"), func(event api.Event) bool { return !bytes.Contains(event.Data, []byte("value.txt")) })
 		require.Len(t, chunks, expectedChunkCount, nodeName)
 	}
-}
-
-func TestSitesAndWorkersOfTheReleaseDoNotRunAJobWithCode(t *testing.T) {
-	t.Parallel()
-	release, current := harness.ReleaseBinary(t), harness.BuildBinary(t)
-	local := restoreFleet{Fleet: harness.Start(t, harness.Options{Shape: harness.Shape{Sites: 1, Nodes: 1, HQNodes: 1, Workers: 1}, Executable: release}), t: t}
-	local.ReplaceBinary(current, "hq-1")
-	local.WaitForFormat("hq", format.V2)
-	waitForLinkFormat(local.Fleet, "hq-1", "site-01", format.V1)
-	hq, site, directory := connectBuilds(t, local.Fleet, "hq"), connectBuilds(t, local.Fleet, "site-01"), writeJobDirectory(t, "text")
-	require.Contains(t, local.RunCommand("hq", "job", "apply", directory).Stderr, `upgrade every node of realm "site-01"`)
-	require.Contains(t, local.RunCommand("site-01", "job", "apply", directory).Stderr, `upgrade every node of realm "site-01"`)
-
-	local.Cut("site-01")
-	waitForLinkFormat(local.Fleet, "hq-1", "site-01", 0)
-	local.requireSuccess("hq", "job", "apply", directory)
-	local.Heal("site-01")
-	require.Contains(t, local.RunCommand("hq", "want", "create", "site-01/item/a", "--wait").Stdout, "no job matches")
-
-	local.ReplaceBinary(current, "site-01-1")
-	local.WaitForFormat("site-01", format.V2)
-	callBuilds(t, hq.CreateWant, api.CreateWantRequest{ID: "a", Partition: "site-01/item/a"})
-	harness.WaitUntil(t, func(ctx context.Context) error {
-		explanation, err := site.ExplainWant(ctx, api.GetRequest{ID: "@from:hq:a"})
-		if err == nil && !strings.Contains(fmt.Sprint(explanation.Blockers), "upgrade the workers") {
-			err = fmt.Errorf("unexpected blockers %v", explanation.Blockers)
-		}
-		return err
-	})
-	local.ReplaceBinary(current, "site-01-worker-1")
-	hq.awaitWant("a", api.WantSatisfied)
-	site.awaitOutcomes("succeeded")
 }
 
 func TestStalePartitionWaitsOnlyForDeletedSources(t *testing.T) {
@@ -232,7 +199,8 @@ func TestJobEnvironmentAndLastGoodOutputOutlastAKilledIdleWorker(t *testing.T) {
 	sendBuildRequest(t, http.MethodPut, endpoint+"/v1/jobs/item", `{"partition": "item/{name}", "command": ["true"], "version": 2, "sources": [{"stream_prefix": "sensor/{name}/"}]}`)
 	answer, _ := sendBuildRequest(t, http.MethodPost, endpoint+"/v1/jobs/item/rebuild", "")
 	require.Contains(t, answer, `"code_version":"2"`)
-	hq.awaitPartition("hq/item/a", func(current api.Partition) bool { return current.State == api.PartitionTainted })
+	hq.awaitPartition("hq/item/a", func(current api.Partition) bool { return current.State == api.PartitionStale })
+	callBuilds(t, hq.CreateTaint, api.CreateTaintRequest{Partition: "hq/item/a"})
 	lastGood, header := sendBuildRequest(t, http.MethodGet, endpoint+"/v1/outputs/hq/item/a?last_good=true", "")
 	require.Equal(t, output, lastGood)
 	require.Equal(t, "tainted", header.Get("Realmlog-Outdated"))

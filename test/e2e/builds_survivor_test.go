@@ -1,12 +1,12 @@
 package e2e
 
 import (
+	"os"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kolvana/realmlog/internal/base/knownissue"
 	"github.com/kolvana/realmlog/internal/orchestrator/buildtest"
 	"github.com/kolvana/realmlog/test/harness"
 )
@@ -38,9 +38,12 @@ func TestRestartedWorkerKillsTheDescendantThatSurvivedItsPredecessor(t *testing.
 	local, descendant := killWorkerAndSupervisor(t)
 	local.Restart("hq-worker-1")
 	descendant.AwaitExit(t)
+	connectBuilds(t, local, "hq").awaitOutcomes("lease_expired", "succeeded")
 }
 
-func TestKnownIssueDescendantDiesWithItsWorkerAndSupervisorWithoutARestart(t *testing.T) {
-	_, descendant := killWorkerAndSupervisor(t)
-	knownissue.ExpectFailure(t, descendant.CountAlive() == 0, "without a cgroup, nothing kills a descendant that has called setsid until a worker starts again")
+func TestWorkerUnitKillsEveryProcessOfItsControlGroup(t *testing.T) {
+	unit, err := os.ReadFile("../../deploy/systemd/realmlog-worker.service")
+	require.NoError(t, err)
+	require.Regexp(t, `(?m)^KillMode=(mixed|control-group)$`, string(unit))
+	require.NotContains(t, string(unit), "SendSIGKILL=")
 }

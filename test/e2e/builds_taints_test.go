@@ -26,8 +26,8 @@ func (b *buildClient) setSourceValue(value string) {
 
 // applyReportJob defines report/N, which copies source/N of sourceRealm.
 func (b *buildClient) applyReportJob(sourceRealm string, realms ...string) {
-	job := buildtest.NewShellJob("report/{n}", `cat "$REALMLOG_INPUT_DIR"/*/source/* > "$REALMLOG_OUTPUT"`, b.directory)
-	job.Inputs, job.Realms = []string{"@" + sourceRealm + "/source/{n}"}, realms
+	job := buildtest.NewShellJob("report/{day}", `cat "$REALMLOG_INPUT_DIR"/*/source/* > "$REALMLOG_OUTPUT"`, b.directory)
+	job.Inputs, job.Realms = []string{"@" + sourceRealm + "/source/{day}"}, realms
 	b.applyJobs(job)
 }
 
@@ -68,20 +68,20 @@ func TestTaintReachesTheConsumerOfAnInstanceThatARestoreLost(t *testing.T) {
 			} else {
 				consumer.applyReportJob(sourceRealm)
 			}
-			consumer.requireBuiltOutput("kept", reportRealm+"/report/1", "wrong")
+			consumer.requireBuiltOutput("kept", reportRealm+"/report/20270101", "wrong")
 			path, worker := filepath.Join(t.TempDir(), "backup"), sourceRealm+"-worker-1"
 			local.requireSuccess(sourceRealm, "backup", path)
 			node := sourceRealm + "-1"
 			local.Stop(node)
 			oldData := local.CopyData(node)
 			local.Restart(node)
-			consumer.requireBuiltOutput("lost", reportRealm+"/report/2", "wrong")
+			consumer.requireBuiltOutput("lost", reportRealm+"/report/20270102", "wrong")
 
 			local.Cut("site-01")
 			local.Kill(worker)
 			if name == "rolled-back site" {
 				local.ReplaceData(node, oldData)
-				local.Restart(node)
+				local.RestartAndAdopt(node)
 			} else {
 				local.replaceAllDisks(sourceRealm)
 				local.requireSuccess(sourceRealm, "restore", path, "--yes")
@@ -92,11 +92,11 @@ func TestTaintReachesTheConsumerOfAnInstanceThatARestoreLost(t *testing.T) {
 			local.requireSuccess(reportRealm, "fork", "resolve", sourceRealm, "--yes")
 
 			source.Client = local.NewClient(sourceRealm)
-			source.requireBuiltOutput("again", sourceRealm+"/source/2", "wrong")
+			source.requireBuiltOutput("again", sourceRealm+"/source/20270102", "wrong")
 			source.setSourceValue("right")
-			callBuilds(t, source.CreateTaint, api.CreateTaintRequest{ID: "t", Partition: sourceRealm + "/source/2"})
-			source.requireBuiltOutput("after", reportRealm+"/report/2", "right")
-			require.Len(t, consumer.readRuns().ForPartition(reportRealm+"/report/1"), 1)
+			callBuilds(t, source.CreateTaint, api.CreateTaintRequest{ID: "t", Partition: sourceRealm + "/source/20270102"})
+			source.requireBuiltOutput("after", reportRealm+"/report/20270102", "right")
+			require.Len(t, consumer.readRuns().ForPartition(reportRealm+"/report/20270101"), 1)
 		})
 	}
 }
@@ -107,18 +107,18 @@ func TestHeadquartersDoesNotUseWhatItHasTaintedAtACutOffSite(t *testing.T) {
 	site, hq := connectBuilds(t, local, "site-01"), connectBuilds(t, local, "hq")
 	site.applySourceJob("wrong")
 	hq.applyReportJob("site-01")
-	hq.requireBuiltOutput("before", "hq/report/1", "wrong")
-	hq.requireBuiltOutput("other", "site-01/source/2", "wrong")
+	hq.requireBuiltOutput("before", "hq/report/20270101", "wrong")
+	hq.requireBuiltOutput("other", "site-01/source/20270102", "wrong")
 
 	local.Cut("site-01")
 	site.setSourceValue("right")
-	callBuilds(t, hq.CreateTaint, api.CreateTaintRequest{ID: "t", Partition: "site-01/source/1"})
+	callBuilds(t, hq.CreateTaint, api.CreateTaintRequest{ID: "t", Partition: "site-01/source/20270101"})
 	local.Kill("hq-1")
 	local.Restart("hq-1")
-	callBuilds(t, hq.CreateWant, api.CreateWantRequest{ID: "after", Partition: "hq/report/1"})
-	hq.requireBuiltOutput("unaffected", "hq/report/2", "wrong")
+	callBuilds(t, hq.CreateWant, api.CreateWantRequest{ID: "after", Partition: "hq/report/20270101"})
+	hq.requireBuiltOutput("unaffected", "hq/report/20270102", "wrong")
 	explanation := callBuilds(t, hq.ExplainWant, api.GetRequest{ID: "after"})
-	require.Contains(t, fmt.Sprint(explanation.Blockers), `realm site-01 has applied taint "t"`, "the want is %s", explanation.Want.State)
+	require.Contains(t, fmt.Sprint(explanation.Blockers), `realm site-01 has yet to apply taint "t"`, "the want is %s", explanation.Want.State)
 	local.Heal("site-01")
-	hq.requireBuiltOutput("after", "hq/report/1", "right")
+	hq.requireBuiltOutput("after", "hq/report/20270101", "right")
 }

@@ -167,6 +167,22 @@ func TestRestoreOfABackupFromDuringAClockErrorTaintsEarlyBuilds(t *testing.T) {
 	site.awaitTimelyBuilds()
 }
 
+func TestRestoreKeepsAcceptedClocksAgainstALinkedRealmThatIsBehind(t *testing.T) {
+	const offset = 2 * time.Hour
+	site := startTickingSite(t, harness.Options{Shape: harness.Shape{Nodes: 1, HQNodes: 1}, ClockStepDelay: 2 * time.Hour})
+	operator := restoreFleet{Fleet: site.local, t: t}
+	site.local.Kill("site-01-worker-1")
+	backup := operator.createBackup(site.realm)
+	site.local.Kill("site-01-1")
+	site.setClockOffsets(offset)
+	operator.replaceAllDisks(site.realm)
+	operator.runRestore(site.realm, backup, "--yes", "--accept-clock")
+	site.local.WaitForMirror("hq", site.realm)
+	site.applyScript("true")
+	last := callBuilds(t, site.ReadEvents, api.ReadEventsRequest{Realm: site.realm, Backward: true, Limit: 1}).Events[0]
+	require.WithinDuration(t, time.Now().Add(offset), last.Time, offset/2)
+}
+
 func TestRestoreOnWrongClocksKeepsThemOutOfCommitTimes(t *testing.T) {
 	for name, offset := range map[string]time.Duration{"hours ahead": 8 * time.Hour, "a year ahead": 365 * 24 * time.Hour, "unset": time.Until(time.Unix(3600, 0))} {
 		t.Run(name, func(t *testing.T) {
@@ -176,7 +192,11 @@ func TestRestoreOnWrongClocksKeepsThemOutOfCommitTimes(t *testing.T) {
 			backup := operator.createBackup(site.realm)
 			site.local.Kill("site-01-1")
 			site.setClockOffsets(offset)
-			operator.restoreBackup(site.realm, backup)
+			operator.replaceAllDisks(site.realm)
+			operator.requireFailure("--accept-clock", site.realm, "restore", backup, "--yes", "--ignore-copies", "*")
+			operator.requireFailure("--accept-clock", site.realm, "restore", "--from-mirror", site.local.Node("hq-1").GRPCAddress, "--dry-run")
+			site.setClockOffsets(0)
+			operator.runRestore(site.realm, backup, "--yes")
 			site.applyScript("true")
 			last := callBuilds(t, site.ReadEvents, api.ReadEventsRequest{Realm: site.realm, Backward: true, Limit: 1}).Events[0]
 			require.WithinDuration(t, time.Now(), last.Time, time.Hour)

@@ -47,7 +47,7 @@ func (f restoreFleet) startDuplicateSite(bootstrapMethod string) {
 		f.Cut(duplicateSite)
 		f.Stop("site-01-1")
 		f.ReplaceData(duplicateSite+"-1", f.CopyData("site-01-1"))
-		f.Restart("site-01-1", duplicateSite+"-1")
+		f.RestartAndAdopt("site-01-1", duplicateSite+"-1")
 		for number, site := range []string{"site-01", duplicateSite} {
 			_, err := f.NewClient(site).Append(f.t.Context(), newNumberedAppend("site-01/diverged", number))
 			require.NoError(f.t, err)

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -11,7 +12,6 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/fleet"
-	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/log/eventlog/eventlogtest"
 	"github.com/kolvana/realmlog/test/harness"
 )
@@ -48,51 +48,27 @@ func TestHeadquartersIsRestoredFromItsStandbyAndNotFromASite(t *testing.T) {
 	local.requireNotStored(site, "second-price", secret)
 }
 
-func TestSiteOfTheReleaseGetsTheWholeLogWithAnAlarmUntilItIsUpgraded(t *testing.T) {
-	release, current := harness.ReleaseBinary(t), harness.BuildBinary(t)
-	local := startExportFleet(t, harness.Options{Shape: harness.Shape{Sites: 1, Nodes: 3, HQNodes: 1}, Executable: release, HQExports: []string{"hq/prices"}})
-	waitForAlarm := func(expected bool) {
-		local.WaitForStatus("hq-1", func(status api.Status) bool {
-			link := fleet.FindLinkStatus(status, "site-01")
-			return link.Connected && link.ExceedsExports == expected
-		})
+func TestRestoreHasAClosedSiteThatOnlyTheStandbyHas(t *testing.T) {
+	const standby, closed = "site-01", "site-02"
+	local := startExportFleet(t, harness.Options{Shape: harness.Shape{Sites: 2, Nodes: 1, HQNodes: 3}, Mirrors: map[string][]string{standby: {closed}}, HQExports: []string{"hq/"}})
+	local.requireMirrored(standby, closed)
+	path := local.createBackup("hq")
+	local.appendEvents(closed, 1000)
+	expected := listEventIDs(local.requireMirrored(standby, closed))
+	local.Wipe(closed + "-1")
+	local.requireSuccess("hq", "retire", closed)
+
+	// The first restore reads the standby through the command, and the second over its link.
+	for _, source := range []string{"--from-mirror=" + local.Node(standby+"-1").GRPCAddress, path} {
+		local.requireMirrored(standby, "hq")
+		local.replaceAllDisks("hq")
+		waitForLinkState(local.Fleet, standby+"-1", "hq", false)
+		require.Contains(t, local.requireSuccess("hq", "restore", source, "--yes"), fmt.Sprintf("%s up to position %d", closed, len(expected)))
+		for _, name := range local.ListNodeNames("hq") {
+			require.Equal(t, expected, listEventIDs(local.replay(name, closed)))
+			require.Subset(t, listEventIDs(local.replay(name, "")), expected)
+		}
 	}
-	local.WaitForMirror("hq", "site-01")
-	local.ReplaceBinary(current, "hq-1", "site-01-1", "site-01-2")
-	local.WaitForFormat("hq", format.V2)
-	local.appendIDs("hq", "hq/employee", "earlier-record")
-	local.appendIDs("hq", "hq/prices", "first-price")
-	local.WaitForMirror("site-01", "hq")
-	local.waitForReadCode("site-01", "hq/employee", "")
-	waitForAlarm(true)
-	require.Contains(t, local.requireSuccess("hq", "status"), "EXPORTS: site-01 gets the whole log of hq")
-
-	// A new site of the release ships its own log, and receives nothing.
-	added := make(chan error, 1)
-	go func() {
-		_, err := local.AddSite(t.Context()) // It returns once the site mirrors headquarters.
-		added <- err
-	}()
-	remoteNode := waitForLinkState(local.Fleet, "hq-1", "site-02", true).RemoteNode
-	local.WaitForReady(local.ListNodeNames("site-02")...)
-	local.appendEvents("site-02", 10)
-	local.WaitForMirror("hq", "site-02")
-	local.waitForLogText(remoteNode, "needs format version 2")
-	require.Empty(t, added)
-
-	local.Stop(local.ListNodeNames("site-01")...)
-	local.Cut("site-01")
-	local.appendIDs("hq", "hq/employee", secret)
-	local.appendIDs("hq", "hq/prices", "second-price")
-	local.ReplaceBinary(current, append(local.ListNodeNames("site-01"), local.ListNodeNames("site-02")...)...)
-	local.WaitForFormat("site-01", format.V2)
-	local.Heal("site-01")
-	local.requireExported("site-01", "hq/prices")
-	local.requireExported("site-02", "hq/prices")
-	local.waitForReadCode("site-01", "hq/employee", api.CodePermissionDenied)
-	waitForAlarm(false)
-	local.requireNotStored("site-01", "second-price", secret)
-	local.requireNotStored("site-02", "first-price", "hq/employee")
 }
 
 func TestOnlyCopyOfAFilteredMirrorIsRepairedOverTheLink(t *testing.T) {

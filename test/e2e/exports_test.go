@@ -86,25 +86,25 @@ func TestSiteBuildsWithOutputsOfHeadquartersAndReceivesNoOthers(t *testing.T) {
 		return string(callBuilds(t, builds.GetOutput, api.PartitionRequest{Partition: partition}).Data)
 	}
 	const copyContent = `cat "$TEST_DIRECTORY/content" > "$REALMLOG_OUTPUT"`
-	plan := buildtest.NewShellJob("plan/{crop}/{day}", "echo "+secret, hq.directory)
-	hq.applyJobs(plan, buildtest.NewShellJob("model/{crop}", copyContent+"; echo "+secret, hq.directory), buildtest.NewShellJob(secret+"/{name}", copyContent, hq.directory))
+	plan := buildtest.NewShellJob("plan/{month}/{day}", "echo "+secret, hq.directory)
+	hq.applyJobs(plan, buildtest.NewShellJob("model/{month}", copyContent+"; echo "+secret, hq.directory), buildtest.NewShellJob(secret+"/{name}", copyContent, hq.directory))
 	hq.applyJobs(buildtest.NewShellJob("salaries", copyContent, hq.directory))
 	setContent(secret)
 	buildPartition(hq, "salaries", "hq/salaries")
 	buildPartition(hq, secret, "hq/"+secret+"/payroll")
 	buildPartition(hq, "other", "hq/model/"+secret)
-	buildPartition(hq, "replaced", "hq/model/tomato")
+	buildPartition(hq, "replaced", "hq/model/2027-01")
 	setContent("first-model")
-	callBuilds(t, hq.CreateTaint, api.CreateTaintRequest{ID: "first", Partition: "hq/model/tomato"})
-	require.Equal(t, "first-model", buildPartition(hq, "first", "hq/model/tomato"))
+	callBuilds(t, hq.CreateTaint, api.CreateTaintRequest{ID: "first", Partition: "hq/model/2027-01"})
+	require.Equal(t, "first-model", buildPartition(hq, "first", "hq/model/2027-01"))
 	local.WaitForMirror("site-01", "hq")
 
-	plan = buildtest.NewShellJob("plan/{crop}/{day}", `cat "$REALMLOG_INPUT_DIR"/hq/model/* > "$REALMLOG_OUTPUT"`, hq.directory)
-	plan.Realms, plan.Inputs = []string{"site-*"}, []string{"@hq/model/{crop}"}
+	plan = buildtest.NewShellJob("plan/{month}/{day}", `cat "$REALMLOG_INPUT_DIR"/hq/model/* > "$REALMLOG_OUTPUT"`, hq.directory)
+	plan.Realms, plan.Inputs = []string{"site-*"}, []string{"@hq/model/{month}"}
 	hq.applyJobs(plan)
 	require.True(t, buildtest.PollUntil(func() bool { return len(callBuilds(t, site.ListJobs, api.BuildListRequest{}).Jobs) == 1 }))
-	require.Equal(t, "first-model", buildPartition(site, "monday", "site-01/plan/tomato/monday"))
-	require.Equal(t, "first-model", buildPartition(site, "remote", "hq/model/pepper"))
+	require.Equal(t, "first-model", buildPartition(site, "monday", "site-01/plan/2027-01/monday"))
+	require.Equal(t, "first-model", buildPartition(site, "remote", "hq/model/2027-02"))
 	localJob := buildtest.NewShellJob("local", "true", hq.directory)
 	localJob.Inputs = []string{"@hq/salaries"}
 	site.applyJobs(localJob)
@@ -117,15 +117,15 @@ func TestSiteBuildsWithOutputsOfHeadquartersAndReceivesNoOthers(t *testing.T) {
 
 	setContent("second-model")
 	callBuilds(t, hq.CreateTaint, api.CreateTaintRequest{ID: secret, Partition: "hq/" + secret + "/payroll", Reason: secret, NoRebuild: true})
-	callBuilds(t, hq.CreateTaint, api.CreateTaintRequest{ID: "second", Partition: "hq/model/tomato"})
-	require.Equal(t, "second-model", buildPartition(hq, "rebuilt", "site-01/plan/tomato/monday"))
+	callBuilds(t, hq.CreateTaint, api.CreateTaintRequest{ID: "second", Partition: "hq/model/2027-01"})
+	require.Equal(t, "second-model", buildPartition(hq, "rebuilt", "site-01/plan/2027-01/monday"))
 	require.NotEmpty(t, callBuilds(t, site.ListWants, api.BuildListRequest{Realm: api.AllRealms}).Wants)
 	require.NotEmpty(t, callBuilds(t, site.ListRuns, api.BuildListRequest{Realm: api.AllRealms}).Runs)
-	require.Equal(t, api.PartitionBuilt, callBuilds(t, site.GetPartition, api.PartitionRequest{Partition: "hq/model/tomato"}).State)
+	require.Equal(t, api.PartitionBuilt, callBuilds(t, site.GetPartition, api.PartitionRequest{Partition: "hq/model/2027-01"}).State)
 	local.requireFailure("does not export", "site-01", "partition", "cat", "hq/model/other")
 
 	local.Cut("site-01")
-	require.Equal(t, "second-model", buildPartition(site, "tuesday", "site-01/plan/tomato/tuesday"))
+	require.Equal(t, "second-model", buildPartition(site, "tuesday", "site-01/plan/2027-01/tuesday"))
 	local.requireNotStored("site-01", "second-model", secret)
 }
 
@@ -194,5 +194,5 @@ func TestLeaderOutsideTheCopysetExportsWhatASiteWants(t *testing.T) {
 	site, hq := connectBuilds(t, local.Fleet, placedSite), connectBuilds(t, local.Fleet, "hq")
 	hq.applySourceJob("value")
 	hq.publishReportJob(site)
-	site.requireBuiltOutput("first", placedSite+"/report/1", "value")
+	site.requireBuiltOutput("first", placedSite+"/report/20270101", "value")
 }

@@ -179,7 +179,7 @@ func TestHTTPAndCommandsContinueAfterAResolvedForkOnlyWithTheNewHistory(t *testi
 	readPage("&after="+current.Cursor.String(), 8)
 	readPage("&after=1&history="+oldHistory, 2)
 	for _, path := range []string{replayPath + "&after=6", streamPath + "?from=6"} {
-		for _, parameter := range []string{"", "&generation=0", "&history=" + oldHistory} {
+		for _, parameter := range []string{"", "&history=" + oldHistory} {
 			require.Contains(t, string(local.callHTTP(http.StatusConflict, http.MethodGet, "hq-1", path+parameter, "", nil)), `"archive":"site-01-fork-1"`)
 		}
 		local.callHTTP(http.StatusBadRequest, http.MethodGet, "hq-1", path+"&history=1", "", nil)

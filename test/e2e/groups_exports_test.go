@@ -35,7 +35,7 @@ func TestGroupOfAFilteredCopyReceivesLateEventsAfterAReset(t *testing.T) {
 				readPrice("second-price", isCut)
 				if isSaveMirrored {
 					local.WaitForMirror("hq", "site-01")
-					target = "saved:hq,site-01"
+					target = "saved:hq"
 				}
 
 				local.replaceAllDisks(restored)
@@ -56,7 +56,7 @@ func TestGroupOfAFilteredCopyReceivesLateEventsAfterAReset(t *testing.T) {
 					local.requireFailure("--to "+target, "site-01", "group", "reset", "stock", "--to", "saved", "--yes")
 				}
 				local.requireSuccess("site-01", "group", "reset", "stock", "--to", target, "--yes")
-				output := local.requireSuccess("site-01", member...)
+				output := local.requireSuccess("site-01", append(member, "--no-results")...)
 				require.Contains(t, output, "third-late")
 				for _, stored := range local.replay("hq-1", "hq") {
 					if stored.Stream == "hq/app/late" {

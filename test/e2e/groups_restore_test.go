@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"testing"
 
@@ -12,7 +13,6 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/client"
-	"github.com/kolvana/realmlog/internal/base/knownissue"
 	"github.com/kolvana/realmlog/test/harness"
 )
 
@@ -44,14 +44,14 @@ func TestGroupThatLostAllRecordsDoesNotRestartSilently(t *testing.T) {
 	local.restoreBackup("site-01", path)
 	restoredHistory := local.appendBatch(200, 1).History.String()
 	for _, name := range names {
-		local.requireFailure("run it once with history "+restoredHistory, "site-01", buildArguments(name)...)
-		local.requireFailure("run it once with history "+restoredHistory, "site-01", buildArguments(name, "--history", lostHistory)...)
+		local.requireFailure("with history "+restoredHistory, "site-01", buildArguments(name)...)
+		local.requireFailure("with history "+restoredHistory, "site-01", buildArguments(name, "--history", lostHistory)...)
 		require.Equal(t, []string{"200"}, readIDs(name, "--history", restoredHistory))
-		require.Empty(t, readIDs(name))
+		require.Empty(t, readIDs(name, "--history", restoredHistory))
 	}
 	require.Equal(t, []string{"200"}, readIDs("new", "--history", "current"))
 	local.requireSuccess("site-01", "group", "delete", "new", "--yes")
-	require.Equal(t, []string{"200"}, readIDs("new"))
+	require.Equal(t, []string{"200"}, readIDs("new", "--no-results"))
 	local.callGroup(http.StatusConflict, "polled/members", `{}`)
 	local.callGroup(http.StatusOK, "polled/members", fmt.Sprintf(`{"history": %q}`, restoredHistory))
 }
@@ -84,7 +84,7 @@ func TestMembersAndConsumersWithAHistoryStopAfterAnotherInit(t *testing.T) {
 	local.callGroup(http.StatusOK, "polled/members", `{}`)
 	local.callGroup(http.StatusConflict, poll, `{}`)
 	for _, kind := range []string{"--consumer", "--group"} {
-		local.requireFailure("run it once with history", "site-01", "replay", kind, "pinned", "--history", lostHistory)
+		local.requireFailure("with history", "site-01", "replay", kind, "pinned", "--history", lostHistory)
 	}
 }
 
@@ -93,7 +93,7 @@ func TestRunningMemberLosesOnlyTheEventsThatARestoreHasLost(t *testing.T) {
 	local.Cut("site-01")
 	local.appendBatch(100, 1)
 	joinGroup := func() string {
-		return "polled/members/" + local.callGroup(http.StatusOK, "polled/members", `{}`) + "/poll"
+		return "polled/members/" + local.callGroup(http.StatusOK, "polled/members", `{"no_results": true}`) + "/poll"
 	}
 	poll := joinGroup()
 	lastKept := local.appendBatch(101, 1).Position
@@ -125,6 +125,8 @@ type repeatedRestore struct {
 	restoreFleet
 	// lastKept is the last event of the newer backup, and lost the only event of the history in between.
 	lastKept, lost api.AppendResult
+	// keptToken and lostToken end with those events.
+	keptToken, lostToken api.Token
 }
 
 func startRepeatedRestore(t *testing.T) repeatedRestore {
@@ -141,95 +143,55 @@ func startRepeatedRestore(t *testing.T) repeatedRestore {
 	readIDs("--group", "model")
 	readIDs("--consumer", "model")
 	newerPath := f.createBackup("site-01")
+	readToken := func() api.Token {
+		page, err := f.NewClient("site-01").ReadEvents(t.Context(), api.ReadEventsRequest{Filter: api.Filter{StreamPrefix: forkedStream}})
+		require.NoError(t, err)
+		return page.Token
+	}
+	f.keptToken = readToken()
 
 	f.restoreBackup("site-01", olderPath)
 	f.callGroup(http.StatusOK, "model/reset", `{"to": "saved"}`)
 	f.lost = f.appendBatch(200, 1)
-	require.Equal(t, []string{"200"}, readIDs("--group", "model"))
+	require.Equal(t, []string{"200"}, readIDs("--group", "model", "--history", f.lost.History.String()))
+	f.lostToken = readToken()
 	require.Equal(t, []string{"200"}, readIDs("--consumer", "model", "--history", f.lost.History.String()))
 	f.restoreBackup("site-01", newerPath)
 	return f
 }
 
-type joinAnswer struct {
-	History api.HistoryID
-	Error   api.Error
-}
-
-func (f repeatedRestore) joinGroup(expectedStatus int, history api.HistoryID) (answer joinAnswer) {
-	f.t.Helper()
-	body := fmt.Appendf(nil, `{"stream_prefix": %q, "history": %q}`, forkedStream, history)
-	require.NoError(f.t, json.Unmarshal(f.callHTTP(expectedStatus, http.MethodPost, "site-01-1", "/v1/groups/model/members", "application/json", body), &answer))
-	return answer
-}
-
-func TestMemberAndConsumerThatPassTheirHistoryLearnAllLostEventsOfASecondRestore(t *testing.T) {
+func TestMemberAndConsumerLearnAllLostEventsOfASecondRestore(t *testing.T) {
 	f := startRepeatedRestore(t)
-	store := f.NewClient("site-01")
-	findConsumerLoss := func(history api.HistoryID) api.Position {
-		_, err := client.OpenConsumer(t.Context(), store, "model", api.ReadEventsRequest{Filter: api.Filter{StreamPrefix: forkedStream}, History: history})
-		require.Equal(t, api.CodeFailedPrecondition, api.CodeOf(err), "%v", err)
-		return api.AsError(err, api.CodeInternal).Lost.First
+	store, filter := f.NewClient("site-01"), api.Filter{StreamPrefix: forkedStream}
+	closeUnlessRefused := func(opened io.Closer, err error) error {
+		if err != nil {
+			return err
+		}
+		return opened.Close()
 	}
-	assert.LessOrEqual(t, findConsumerLoss(f.lost.History), f.lost.Position)
-	assert.Greater(t, findConsumerLoss(f.lastKept.History), f.lastKept.Position)
-	assert.Greater(t, f.joinGroup(http.StatusConflict, f.lastKept.History).Error.Lost.First, f.lastKept.Position)
-	refusal := f.joinGroup(http.StatusConflict, f.lost.History).Error
-	require.LessOrEqual(t, refusal.Lost.First, f.lost.Position)
-	require.Contains(t, refusal.Message, "--to start")
-
-	// The reset of another member does not hide the loss.
-	f.callGroup(http.StatusOK, "model/reset", `{"to": "start"}`)
-	require.Equal(t, refusal, f.joinGroup(http.StatusConflict, f.lost.History).Error)
-	latest := f.appendBatch(300, 1).History
-	require.Contains(t, refusal.Message, latest.String())
-	for _, confirmed := range []api.HistoryID{0, api.CurrentHistory, latest} {
-		require.Equal(t, latest, f.joinGroup(http.StatusOK, confirmed).History)
+	openConsumer := func(progress api.Progress) error {
+		return closeUnlessRefused(client.ResumeConsumer(t.Context(), store, "model", api.ReadEventsRequest{Filter: filter}, progress))
 	}
-	member, err := client.JoinGroup(t.Context(), store, "model", client.GroupOptions{GroupSettings: api.GroupSettings{StreamPrefix: forkedStream}, History: latest})
-	require.NoError(t, err)
-	require.Equal(t, latest, member.History())
-	require.NoError(t, member.Close())
-}
-
-func TestKnownIssueMemberThatJoinsAfterASecondRestoreLearnsAllLostEvents(t *testing.T) {
-	f := startRepeatedRestore(t)
-	knownissue.ExpectFailure(t, f.joinGroup(http.StatusConflict, 0).Error.Lost.First <= f.lost.Position, "a join without a history is the same request as after a single restore")
-}
-
-func TestMemberThatCreatesADeletedGroupLearnsItsLostEvents(t *testing.T) {
-	f := startRepeatedRestore(t)
-	f.requireSuccess("site-01", "group", "delete", "model", "--yes")
-	require.Greater(t, f.joinGroup(http.StatusConflict, f.lastKept.History).Error.Lost.First, f.lastKept.Position)
-	f.joinGroup(http.StatusOK, f.appendBatch(300, 1).History)
-}
-
-func TestStoppedMemberLearnsTheLossOfAnotherRealmAfterAReset(t *testing.T) {
-	local := startRestoreFleet(t, 1)
-	local.forkSite()
-	runMember, histories := local.drainGroup, map[string]api.HistoryID{}
-	for _, target := range []string{"saved", "start", "end"} {
-		history, err := runMember(target, 0)
-		require.NoError(t, err)
-		histories[target] = history
+	joinGroup := func(progress api.Progress) error {
+		options := client.GroupOptions{GroupSettings: api.GroupSettings{StreamPrefix: forkedStream}, Progress: progress}
+		return closeUnlessRefused(client.JoinGroup(t.Context(), store, "model", options))
 	}
-	local.requireSuccess("hq", "fork", "resolve", "site-01", "--yes")
-	local.requireMirrored("hq", "site-01")
+	requireLoss := func(open func(api.Progress) error) {
+		for _, progress := range []api.Progress{{}, {Processed: f.lostToken}} {
+			err := open(progress)
+			require.Equal(t, api.CodeFailedPrecondition, api.CodeOf(err), "%v", err)
+			require.LessOrEqual(t, api.AsError(err, api.CodeInternal).Lost.First, f.lost.Position)
+		}
+	}
+	requireLoss(openConsumer)
+	require.NoError(t, openConsumer(api.Progress{Processed: f.keptToken}))
 
-	for target, history := range histories {
-		_, err := runMember(target, history)
-		lost := api.AsError(err, api.CodeInternal).Lost
-		require.Equal(t, "site-01", lost.Realm)
-		local.requireSuccess("hq", "group", "reset", target, "--to", target, "--yes")
-		latest, err := runMember(target, 0)
-		require.NoError(t, err)
-
-		_, err = runMember(target, history)
-		require.Equal(t, api.CodeFailedPrecondition, api.CodeOf(err), "%v", err)
-		require.Equal(t, &api.LostRange{Realm: "site-01", First: lost.First}, api.AsError(err, api.CodeInternal).Lost)
-		require.ErrorContains(t, err, "run it once with history "+latest.String())
-		local.requireSuccess("hq", "replay", "--group", target, "--history", latest.String())
-		local.requireSuccess("hq", "group", "delete", target, "--yes")
-		local.requireSuccess("hq", "replay", "--group", target, "--history", latest.String())
+	// Neither a reset nor a deletion hides the loss.
+	requireLoss(joinGroup)
+	require.ErrorContains(t, joinGroup(api.Progress{Processed: f.keptToken}), "group reset")
+	for _, command := range [][]string{{"group", "reset", "model", "--to", "start", "--yes"}, {"group", "delete", "model", "--yes"}} {
+		f.requireSuccess("site-01", command...)
+		requireLoss(joinGroup)
+		require.NoError(t, joinGroup(api.Progress{Processed: f.keptToken}))
 	}
 }

@@ -150,10 +150,10 @@ func TestGroupThatMayHaveProcessedLostEventsStopsUntilItIsReset(t *testing.T) {
 			}
 		}
 	}
-	requireDelivery := func(id string) {
+	requireDelivery := func(id string, flags ...string) {
 		local.WaitForMirror("hq", "site-01")
 		visitGroups(func(realm, _ string, replay []string) {
-			require.Equal(t, []string{id}, extractPrintedIDs(local.requireSuccess(realm, replay...)))
+			require.Equal(t, []string{id}, extractPrintedIDs(local.requireSuccess(realm, append(replay, flags...)...)))
 		})
 	}
 	local.appendBatch(0, 1)
@@ -171,8 +171,13 @@ func TestGroupThatMayHaveProcessedLostEventsStopsUntilItIsReset(t *testing.T) {
 		local.requireFailure("failed_precondition", realm, replay...)
 		status, err := client.DescribeGroup(t.Context(), local.NewClient(realm), name)
 		require.NoError(t, err)
-		require.Equal(t, "site-01", status.FindError().Lost.Realm)
+		if realm == "hq" {
+			require.Equal(t, "site-01", status.FindError().Lost.Realm)
+		} else {
+			require.ErrorContains(t, status.FindError(), "--to saved")
+		}
+		local.requireFailure("failed_precondition", realm, append(replay, "--no-results")...)
 		local.requireSuccess(realm, "group", "reset", name, "--to=saved", "--yes")
 	})
-	requireDelivery("200")
+	requireDelivery("200", "--no-results")
 }

@@ -81,8 +81,8 @@ func TestConsumerWhoseCursorWasRestoredDoesNotJoinTwoHistories(t *testing.T) {
 	local.waitUntilSiteIsDisconnected()
 	local.requireSuccess("site-01", "restore", local.formatMirrorFlag(), "--yes")
 	local.appendBatch(200, 2)
-	local.requireFailure("may have processed events from position", "site-01", consumer...)
-	local.requireFailure("may have processed events from position", "site-01", append(consumer, "--history=current")...)
+	local.requireFailure("whether it has processed lost events", "site-01", consumer...)
+	local.requireFailure("whether it has processed lost events", "site-01", append(consumer, "--history=current")...)
 	require.Regexp(t, `^[^\n]*"id":"200"`, local.confirmRestore("site-01", consumer))
 	require.Empty(t, local.requireSuccess("site-01", consumer...))
 	require.NotContains(t, local.confirmRestore("site-01", remoteConsumer), "RealmCreated")
@@ -183,7 +183,7 @@ func TestClientReadsItsOwnForwardedAppends(t *testing.T) {
 func TestForwardedAppendThatExpectsALostVersionIsRefusedForAnOwnerOfTheRelease(t *testing.T) {
 	local := startExportFleet(t, harness.Options{Shape: harness.Shape{Sites: 1, Nodes: 1, HQNodes: 1}, Executable: harness.ReleaseBinary(t)})
 	local.ReplaceBinary(harness.BuildBinary(t), "hq-1")
-	local.WaitForFormat("hq", format.V2)
+	local.WaitForFormat("hq", format.Newest)
 	prepareSuccessor := func(predecessorID string) api.StreamAppend {
 		local.appendIDs("site-01", forkedStream, predecessorID)
 		local.WaitForMirror("hq", "site-01")

@@ -39,12 +39,7 @@ func TestKnownIssueKurrentDBSubscriptionResumesAtARevisionOfBothHistoriesOfAFork
 	local.forkSite()
 	local.requireSuccess("hq", "fork", "resolve", "site-01", "--yes")
 	local.requireMirrored("hq", "site-01")
-	config, err := kurrentdb.ParseConnectionString("kurrentdb://" + local.Node("hq-1").GRPCAddress + "?tls=false")
-	require.NoError(t, err)
-	config.Logger = kurrentdb.NoopLogging()
-	connection, err := kurrentdb.NewClient(config)
-	require.NoError(t, err)
-	defer connection.Close()
+	connection := local.connectKurrentDB("hq-1")
 	receivesEvent := func(after uint64) bool {
 		subscription, err := connection.SubscribeToStream(t.Context(), "@"+forkedStream, kurrentdb.SubscribeToStreamOptions{From: kurrentdb.Revision(after)})
 		require.NoError(t, err)

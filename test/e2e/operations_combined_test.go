@@ -83,7 +83,7 @@ func (f *operatedFleet) rollBackSite() {
 	for index, name := range names {
 		f.ReplaceData(name, copies[index])
 	}
-	f.Restart(names...)
+	f.RestartAndAdopt(names...)
 	f.appendLostEvents(placedSite)
 	f.appendEvents(placedSite, 400)
 	// The lineages tell no shared prefix, so both mirrors start again.

@@ -19,14 +19,15 @@ func (f *operatedFleet) resumeGroups() {
 	store := f.NewClient(fleet.HQ)
 	for shardBy, nextVersions := range f.groupVersions {
 		harness.WaitUntil(f.t, func(ctx context.Context) error {
-			err := f.readGroup(ctx, store, shardBy, 0)
-			if api.CodeOf(err) == api.CodeFailedPrecondition {
-				f.t.Logf("group %s: %v", shardBy, err)
-				resetErr := traffic.ResetGroupToSaved(ctx, store, string(shardBy))
-				if api.CodeOf(resetErr) == api.CodeNotFound {
-					return f.readGroup(ctx, store, shardBy, api.CurrentHistory)
-				}
-				err = errors.Join(err, resetErr)
+			err := f.readGroup(ctx, store, shardBy)
+			if api.CodeOf(err) != api.CodeFailedPrecondition {
+				return err
+			}
+			f.t.Logf("group %s: %v", shardBy, err)
+			if rewound := api.AsError(err, api.CodeInternal).RewoundToken; rewound != "" {
+				f.groupTokens[shardBy] = rewound
+			} else {
+				err = errors.Join(err, traffic.ResetGroupToSaved(ctx, store, string(shardBy)))
 			}
 			return err
 		})
@@ -38,8 +39,9 @@ func (f *operatedFleet) resumeGroups() {
 	}
 }
 
-func (f *operatedFleet) readGroup(ctx context.Context, store api.Store, shardBy api.ShardKey, confirmed api.HistoryID) error {
-	member, err := client.JoinGroup(ctx, store, string(shardBy), client.GroupOptions{GroupSettings: api.GroupSettings{ShardBy: shardBy}, History: confirmed})
+func (f *operatedFleet) readGroup(ctx context.Context, store api.Store, shardBy api.ShardKey) error {
+	progress := api.Progress{Processed: f.groupTokens[shardBy], HasNoResults: f.groupTokens[shardBy] == ""}
+	member, err := client.JoinGroup(ctx, store, string(shardBy), client.GroupOptions{GroupSettings: api.GroupSettings{ShardBy: shardBy}, Progress: progress})
 	if err != nil {
 		return err
 	}
@@ -54,6 +56,7 @@ func (f *operatedFleet) readGroup(ctx context.Context, store api.Store, shardBy 
 				nextVersions[stored.Stream] = max(nextVersions[stored.Stream], stored.Version+1)
 			}
 		}
+		f.groupTokens[shardBy] = page.Processed()
 		member.Acknowledge(page.Events[len(page.Events)-1])
 	}
 	return member.Close()

@@ -59,6 +59,8 @@ type operatedFleet struct {
 	consumed eventModel
 	// groupVersions has, for each consumer group, the next version of each stream.
 	groupVersions map[api.ShardKey]map[string]api.Version
+	// groupTokens has what the member of each group has processed.
+	groupTokens map[api.ShardKey]api.Token
 }
 
 // TestRandomOperations combines restores, forks, lost disks and membership changes with placement and retention.
@@ -71,6 +73,7 @@ func TestRandomOperations(t *testing.T) {
 			t.Parallel()
 			local := startOperatedFleet(t, cmp.Or(*operationsSeed, uint64(rand.Uint32())), hasRetention)
 			local.groupVersions = map[api.ShardKey]map[string]api.Version{api.ShardByOrigin: {}, api.ShardByStream: {}}
+			local.groupTokens = map[api.ShardKey]api.Token{}
 			names := slices.Sorted(maps.Keys(local.listOperations()))
 			if *operationsNames != "" {
 				names = strings.Split(*operationsNames, ",")

@@ -103,18 +103,6 @@ func TestRestoreFromAMirrorPrefersALongerCopyOfAThirdRealm(t *testing.T) {
 	local.requireMirrored("site-02", "site-01")
 }
 
-func TestRestoreIsRefusedWhileASiteOfTheReleaseHasALongerCopyThatItCannotSend(t *testing.T) {
-	t.Parallel()
-	local, path := startBackedUpHeadquarters(t, harness.Options{Shape: harness.Shape{Sites: 1, Nodes: 1, HQNodes: 1}, Executable: harness.ReleaseBinary(t)})
-	local.appendEvents("hq", 30)
-	mirrorEnd := local.WaitForMirror("site-01", "hq")
-	local.Node("hq-1").SetExecutable(harness.BuildBinary(t))
-	local.replaceAllDisks("hq")
-	local.requireFailure(fmt.Sprintf(`realm "site-01" has events up to position %d`, mirrorEnd), "hq", "restore", path, "--yes")
-	local.requireSuccess("hq", "restore", path, "--yes", "--ignore-copies", "site-01")
-	local.WaitForStatus("hq-1", isRejectedBy("site-01"))
-}
-
 func TestRestoreReportsALongerFilteredCopyAndDoesNotUseIt(t *testing.T) {
 	t.Parallel()
 	const standby, site = "site-01", "site-02"

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -27,11 +28,16 @@ func TestPositionResumesInARestoredMirrorThatHasYetToReachItsHistory(t *testing.
 	local.replaceAllDisks("hq")
 	local.runRestore("hq", backup, "--yes", "--ignore-copies", "*")
 	reader, request := local.NewClient("hq"), api.ReadEventsRequest{Realm: site, After: api.Cursor(last.Position), History: last.History}
+	_, err := newSingleAttemptClient(t, local.Fleet, "hq-1").ReadEvents(t.Context(), request)
+	require.Equal(t, api.CodeUnavailable, api.CodeOf(err), "the position is neither verified nor lost: %v", err)
+	// A request that selects no event gets a page, like one whose wait ends.
+	request.Filter.Until = time.Unix(-1, 0)
 	for range 2 {
 		page := requireAnswer(t, reader.ReadEvents, request)
-		require.Empty(t, page.Events)
+		require.Equal(t, []string{site}, page.UnverifiedOrigins)
 		request.Advance(page)
 	}
+	request.Filter.Until = time.Time{}
 	local.Heal(site)
 	local.appendIDs(site, stream, "next")
 	local.WaitForMirror("hq", site)

@@ -164,7 +164,7 @@ func TestFencedIncarnationIsRefusedWithoutAFork(t *testing.T) {
 	restoredData, fencedMirror := local.CopyData("site-01-1"), local.replay("hq-1", "site-01")
 
 	local.ReplaceData("site-01-1", fencedData)
-	local.Restart("site-01-1")
+	local.RestartAndAdopt("site-01-1")
 	local.Heal("site-01")
 	harness.WaitUntil(t, func(context.Context) error {
 		for _, node := range local.Realm("hq").Nodes {
@@ -177,7 +177,7 @@ func TestFencedIncarnationIsRefusedWithoutAFork(t *testing.T) {
 	require.Len(t, local.replay("hq-1", "site-01"), len(fencedMirror))
 
 	local.ReplaceData("site-01-1", restoredData)
-	local.Restart("site-01-1")
+	local.RestartAndAdopt("site-01-1")
 	require.Greater(t, len(local.requireMirrored("hq", "site-01")), len(fencedMirror))
 }
 
@@ -260,7 +260,7 @@ func TestForkOfRolledBackDisksIsResolvedOrDropped(t *testing.T) {
 		local.appendEvents("site-01", 300)
 		mirrored = local.requireMirrored("hq", "site-01")
 		local.ReplaceData("site-01-1", oldData)
-		local.Restart("site-01-1")
+		local.RestartAndAdopt("site-01-1")
 		local.appendEvents("site-01", 100)
 		local.WaitForStatus("hq-1", reportsFork)
 		return mirrored

@@ -56,6 +56,6 @@ func TestGroupThatHasNoEventOfAFilteredCopyIsResetToItsSavesAfterARestore(t *tes
 	local.runRestore("site-01", backup, "--yes")
 	local.WaitForMirror("site-01", "hq")
 	local.requireSuccess("site-01", "group", "reset", "stock", "--to", "saved", "--yes")
-	output := local.requireSuccess("site-01", "replay", "--json", "--group", "stock", "--stream-prefix", "*/stock/")
+	output := local.requireSuccess("site-01", "replay", "--json", "--group", "stock", "--stream-prefix", "*/stock/", "--no-results")
 	require.ElementsMatch(t, []string{"third-seed", "exported-seed"}, extractPrintedIDs(output))
 }

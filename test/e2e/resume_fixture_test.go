@@ -205,6 +205,11 @@ func (s savedReader) readNext(ctx context.Context) (eventID, nextToken string, e
 
 // saveReaders returns every reader of listResumers after eventCount events.
 func (f restoreFleet) saveReaders(realm string, eventCount int) map[string]savedReader {
+	// The reader of KurrentDB revisions needs this after a restore.
+	f.requireSuccess("site-01", "restore", "accept-bare-versions", "--yes")
+	if realm == "hq" {
+		f.WaitForMirror("hq", "site-01")
+	}
 	f.WaitForReady(realm + "-1")
 	readers := map[string]savedReader{}
 	for name, resume := range f.listResumers(realm) {

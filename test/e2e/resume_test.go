@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -85,7 +84,7 @@ func TestTokensResumeAfterARestoreOnlyWithinTheBackup(t *testing.T) {
 	local.restoreBackup("site-01", firstBackup)
 	local.appendBatch(200, 20)
 	assertNextEvent(t, shared, "", "2")
-	assertNextEvent(t, lost, allButRevisions, refusal)
+	assertNextEvent(t, lost, "", refusal)
 	require.Regexp(t, `(?s)"id":"2".*"id":"200"`, local.confirmRestore("site-01", consumer))
 	require.Regexp(t, `(?s)"id":"201".*"id":"202"`, local.requireSuccess("site-01", consumer...))
 	restored, secondBackup := local.saveReaders("site-01", 5), local.createBackup("site-01")
@@ -95,7 +94,7 @@ func TestTokensResumeAfterARestoreOnlyWithinTheBackup(t *testing.T) {
 	local.appendBatch(300, 1)
 	assertNextEvent(t, restored, "", refusal)
 	local.appendBatch(301, 20)
-	assertNextEvent(t, restored, allButRevisions, refusal)
+	assertNextEvent(t, restored, "", refusal)
 
 	local.restoreBackup("site-01", secondBackup)
 	local.appendBatch(400, 20)
@@ -151,7 +150,7 @@ func TestTokensOfAMirrorAreCheckedAfterBothRealmsAreRestored(t *testing.T) {
 	local.appendBatch(200, 20)
 	local.WaitForMirror("hq", "site-01")
 	assertNextEvent(t, shared, "", "2")
-	assertNextEvent(t, lost, "merged|realm|SSE", refusal)
+	assertNextEvent(t, lost, "", refusal)
 	assertNextEvent(t, local.saveReaders("hq", 4), "", "201")
 }
 
@@ -161,9 +160,7 @@ func TestTokensAreRefusedAfterAnotherInit(t *testing.T) {
 	local.appendEvents("site-01", 100)
 	local.appendBatch(0, 3)
 	lost := local.saveReaders("site-01", 2)
-	var page struct {
-		FoundingID string `json:"founding_id"`
-	}
+	var page struct{ History string }
 	require.NoError(t, json.Unmarshal(local.callHTTP(http.StatusOK, http.MethodGet, "site-01-1", "/v1/events", "", nil), &page))
 
 	local.replaceAllDisks("site-01")
@@ -173,7 +170,7 @@ func TestTokensAreRefusedAfterAnotherInit(t *testing.T) {
 	local.appendBatch(201, 1000)
 	assertNextEvent(t, lost, "SSE|KurrentDB merged", refusal)
 	for _, path := range []string{"/v1/events?after=5", "/v1/streams/" + forkedStream + "?from=2"} {
-		local.callHTTP(http.StatusConflict, http.MethodGet, "site-01-1", path+"&founding_id="+page.FoundingID, "", nil)
+		local.callHTTP(http.StatusConflict, http.MethodGet, "site-01-1", path+"&history="+page.History, "", nil)
 	}
 }
 
@@ -205,7 +202,7 @@ func TestTokensResumeAfterAResolvedForkOnlyInTheSharedPrefix(t *testing.T) {
 	}
 }
 
-func TestPositionAfterARestoreNeedsItsHistoryAndAVersionDoesNot(t *testing.T) {
+func TestPositionAfterARestoreNeedsItsHistoryAndAnAcceptedVersionDoesNot(t *testing.T) {
 	local := startRestoreFleet(t, 1)
 	local.appendBatch(0, 3)
 	local.restoreBackup("site-01", local.createBackup("site-01"))
@@ -215,11 +212,12 @@ func TestPositionAfterARestoreNeedsItsHistoryAndAVersionDoesNot(t *testing.T) {
 		return string(local.callHTTP(expectedStatus, http.MethodGet, "site-01-1", path, "", nil))
 	}
 	require.Contains(t, readPage(http.StatusConflict, "/v1/events?realm=site-01&after="+position), "pass its history")
-	for _, parameter := range []string{"history=current", "history=" + result.History.String(), "founding_id=current"} {
+	for _, parameter := range []string{"history=current", "history=" + result.History.String()} {
 		require.Contains(t, readPage(http.StatusOK, "/v1/events?realm=site-01&limit=1&"+parameter+"&after="+position), `"id":"202"`)
-		flag := "--" + strings.ReplaceAll(parameter, "_", "-")
+		flag := "--" + parameter
 		require.Contains(t, local.requireSuccess("site-01", "replay", "--json", "--limit=1", "--realm=site-01", flag, "--after", position), `"id":"202"`)
 	}
+	local.requireSuccess("site-01", "restore", "accept-bare-versions", "--yes")
 	require.Contains(t, readPage(http.StatusOK, "/v1/streams/"+forkedStream+"?limit=1&from=5"), `"id":"202"`)
 	require.Contains(t, readPage(http.StatusOK, "/v1/streams/"+forkedStream+"?from=6"), `"events":[]`)
 	readPage(http.StatusConflict, "/v1/streams/"+forkedStream+"?from=7")
@@ -238,6 +236,7 @@ func TestConditionOnTheRealmStreamRefusesAnAppendAfterARestore(t *testing.T) {
 	require.NoError(t, appendAfterFirstEvent())
 	local.restoreBackup("site-01", path)
 	local.appendBatch(200, 1)
+	local.requireSuccess("site-01", "restore", "accept-bare-versions", "--yes")
 	require.Equal(t, api.CodeWrongExpectedVersion, api.CodeOf(appendAfterFirstEvent()))
 }
 

@@ -147,7 +147,7 @@ func TestSiteShipsItsDeletedEventsAgainAfterARollbackOfAllDisks(t *testing.T) {
 	local.appendEvents(placedSite, 10)
 	local.WaitForMirror("hq", placedSite)
 	local.ReplaceData(placedSite+"-1", oldData)
-	local.Restart(placedSite + "-1")
+	local.RestartAndAdopt(placedSite + "-1")
 	local.appendEvents(placedSite, 20)
 	local.waitUntilForkIsResolvable()
 	local.requireSuccess("hq", "fork", "resolve", placedSite, "--yes")
@@ -197,7 +197,7 @@ func TestSiteKeepsItsMirrorOfHeadquartersWithinItsBudget(t *testing.T) {
 			source, site := connectBuilds(t, local.Fleet, "hq"), connectBuilds(t, local.Fleet, placedSite)
 			source.applySourceJob("wrong")
 			source.publishReportJob(site)
-			site.requireBuiltOutput("first", placedSite+"/report/1", "wrong")
+			site.requireBuiltOutput("first", placedSite+"/report/20270101", "wrong")
 			end := local.WaitForMirror(placedSite, "hq")
 			local.deleteCurrentEvents("hq")
 			local.WaitForMirror(placedSite, "hq")
@@ -212,8 +212,8 @@ func TestSiteKeepsItsMirrorOfHeadquartersWithinItsBudget(t *testing.T) {
 			site.Client = local.NewClient(placedSite)
 			_, err := site.ReadEvents(t.Context(), api.ReadEventsRequest{Realm: "hq"})
 			require.Equal(t, api.CodeEventsDeleted, api.CodeOf(err), err)
-			callBuilds(t, site.CreateTaint, api.CreateTaintRequest{ID: "local", Partition: placedSite + "/report/1"})
-			site.requireBuiltOutput("cut-off", placedSite+"/report/1", "wrong")
+			callBuilds(t, site.CreateTaint, api.CreateTaintRequest{ID: "local", Partition: placedSite + "/report/20270101"})
+			site.requireBuiltOutput("cut-off", placedSite+"/report/20270101", "wrong")
 
 			local.Heal(placedSite)
 			harness.WaitUntil(t, func(ctx context.Context) error {
@@ -238,8 +238,8 @@ func TestSiteKeepsItsMirrorOfHeadquartersWithinItsBudget(t *testing.T) {
 			local.requireSuccess(placedSite, "fork", "resolve", "hq", "--yes")
 			source.Client = local.NewClient("hq")
 			source.setSourceValue("right")
-			callBuilds(t, source.CreateTaint, api.CreateTaintRequest{ID: "remote", Partition: "hq/source/1"})
-			source.requireBuiltOutput("after", placedSite+"/report/1", "right")
+			callBuilds(t, source.CreateTaint, api.CreateTaintRequest{ID: "remote", Partition: "hq/source/20270101"})
+			source.requireBuiltOutput("after", placedSite+"/report/20270101", "right")
 			local.Wipe(placedSite + "-1")
 			local.Restart(placedSite + "-1")
 			local.WaitForReady(placedSite + "-1")
@@ -334,22 +334,28 @@ func TestSitesThatDialEachOtherReadDeletedEventsFromHeadquarters(t *testing.T) {
 func TestImportOfAGrownFileContinuesAfterItsDeletedLines(t *testing.T) {
 	local := startRetentionFleet(t, harness.Shape{Sites: 1, Nodes: 1, HQNodes: 1})
 	path := filepath.Join(t.TempDir(), "events.jsonl")
-	importLines := func(lineCount int) (outputs []string) {
-		for _, form := range [][]string{{`"id": "%[1]d"`, "/named", "--expected-version", "no_stream"}, {`"metadata": {"line": %[1]d}`, "/derived", "--overlap", "skip"}} {
+	importLines := func(lineCount int, skipsExpired bool) (results []harness.CommandResult) {
+		for _, form := range [][]string{{`"id": "%[1]d"`, "/named", "no_stream"}, {`"metadata": {"line": %[1]d}`, "/derived", "any"}} {
 			var lines []byte
 			for number := range lineCount {
 				lines = fmt.Appendf(lines, `{"type": "Counted", "data": %[1]d, `+form[0]+"}\n", number)
 			}
 			require.NoError(t, os.WriteFile(path, lines, 0o600))
-			outputs = append(outputs, local.requireSuccess(placedSite, "append", placedSite+form[1], "--file", path, form[2], form[3]))
+			results = append(results, local.RunCommand(placedSite, "append", placedSite+form[1], "--file", path,
+				"--expected-version", form[2], fmt.Sprint("--skip-expired=", skipsExpired)))
 		}
-		return outputs
+		return results
 	}
-	importLines(300)
+	importLines(300, false)
 	local.deleteCurrentEvents(placedSite)
+	for _, result := range importLines(320, false) {
+		require.Equal(t, 1, result.ExitCode)
+		require.Regexp(t, `line 1: event_id_expired.*--skip-expired.*\(0 events appended`, result.Stderr)
+	}
 	for round, expected := range []string{"20 events appended, 0 already stored", "20 events appended, 20 already stored"} {
-		for _, output := range importLines(320 + 20*round) {
-			require.Contains(t, output, expected+", 300 skipped in lines 1 to 300")
+		for _, result := range importLines(320+20*round, true) {
+			require.Zero(t, result.ExitCode, result.Stderr)
+			require.Contains(t, result.Stdout, expected+", 300 skipped in lines 1 to 300")
 		}
 	}
 	for _, name := range []string{"/named", "/derived"} {

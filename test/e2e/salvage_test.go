@@ -64,7 +64,7 @@ func TestFileIsRefusedIfTheArchiveHasALaterHistory(t *testing.T) {
 	local.waitUntilOwnLogIsArchived()
 
 	local.replaceAllDisks("hq")
-	local.requireFailure("does not continue this source", "hq", "restore", path, "--yes", "--ignore-copies", "site-01")
+	local.requireFailure("does not continue", "hq", "restore", path, "--yes", "--ignore-copies", "site-01")
 }
 
 func TestForkWithinTheDeletedPartOfAFilteredCopyIsReported(t *testing.T) {
@@ -100,6 +100,7 @@ func TestBackupOfTheOwnLogContinuesItsRestorePointAfterARehearsal(t *testing.T) 
 			local := startRetentionFleet(t, harness.Shape{Sites: 1, Nodes: 1, HQNodes: 1})
 			local.waitUntilArchived()
 			mirrored := listEventIDs(local.replay("hq-1", "site-01"))
+			history := local.replay("hq-1", "hq")[0].History
 			local.Cut("site-01")
 			rehearsal := archiveFleet{restoreFleet: restoreFleet{t: t, Fleet: harness.Start(t, harness.Options{Shape: harness.Shape{HQNodes: 1}})}, url: local.url}
 			rehearsal.EditConfig(func(config *node.Config) { config.Archive.URL = local.url }, "hq-1")
@@ -117,7 +118,10 @@ func TestBackupOfTheOwnLogContinuesItsRestorePointAfterARehearsal(t *testing.T) 
 			local.requireSuccess("hq", "backup", "--stale", "--realm", "hq", path)
 			local.EditConfig(func(config *node.Config) { config.Archive.URL = url }, "hq-1")
 			local.replaceAllDisks("hq")
-			require.True(t, local.runRestore("hq", path, "--yes", "--ignore-copies", "site-01").UsesArchive)
+			local.requireFailure("choose a history", "hq", "restore", path, "--yes", "--ignore-copies", "site-01")
+			restored := local.runRestore("hq", path, "--yes", "--ignore-copies", "site-01", "--history", history.String())
+			require.True(t, restored.UsesArchive)
+			require.Equal(t, "hq", restored.Omitted[0].Name)
 			require.True(t, slices.Equal(expected, listEventIDs(local.replay("hq-1", "hq"))[:len(expected)]))
 			require.Equal(t, mirrored, listEventIDs(local.replay("hq-1", "site-01"))[:len(mirrored)])
 		})

@@ -1,13 +1,14 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/node"
 	"github.com/kolvana/realmlog/test/harness"
 )
 
@@ -27,8 +28,40 @@ func TestRestoreFromAStandbyHasTheEventsThatHeadquartersHadDeleted(t *testing.T)
 	local.replaceAllDisks("hq")
 	waitForLinkState(local.Fleet, placedSite+"-1", "hq", false)
 	local.requireFailure("mount its filesystem", "hq", "restore", "--from-mirror", local.Node(placedSite+"-1").GRPCAddress, "--yes")
-	require.NoError(t, os.WriteFile(filepath.Join(directory, "new-archive"), nil, 0o600))
-	local.runRestore("hq", "--from-mirror", local.Node(placedSite+"-1").GRPCAddress, "--yes")
+	local.runRestore("hq", "--from-mirror", local.Node(placedSite+"-1").GRPCAddress, "--yes", "--ignore-archive")
 	page := requireAnswer(t, local.NewClient("hq").ReadStream, api.ReadStreamRequest{Stream: order.Stream})
 	require.Equal(t, order.Events[0].ID, page.Events[0].ID)
+}
+
+func TestStandbyExtendsTheMirrorsOfARestorePoint(t *testing.T) {
+	t.Parallel()
+	const standby, closed = "site-01", "site-02"
+	options := harness.Options{Shape: harness.Shape{Sites: 2, Nodes: 1, HQNodes: 1}, HQExports: []string{"hq/"}, Mirrors: map[string][]string{standby: {closed}}}
+	for _, usesLink := range []bool{false, true} {
+		t.Run(fmt.Sprint("over a link: ", usesLink), func(t *testing.T) {
+			options.ArchiveURL = "file://" + t.TempDir()
+			local := archiveFleet{restoreFleet: restoreFleet{t: t, Fleet: harness.Start(t, options)}, url: options.ArchiveURL}
+			local.appendEvents(closed, 700)
+			local.WaitForStatus("hq-1", func(status api.Status) bool { return findStoredLog(status, closed).ArchivedPosition > 700 })
+			earlierURL := local.copyArchive()
+			local.appendEvents(closed, 900)
+			expected := listEventIDs(local.requireMirrored(standby, closed))
+			local.Wipe(closed + "-1")
+			local.requireMirrored(standby, "hq")
+
+			local.EditConfig(func(config *node.Config) { config.Archive.URL = earlierURL }, "hq-1")
+			local.replaceAllDisks("hq")
+			waitForLinkState(local.Fleet, standby+"-1", "hq", false)
+			source := "--from-mirror=" + local.Node(standby+"-1").GRPCAddress
+			if usesLink {
+				source = "--from-archive=" + earlierURL
+			}
+			require.True(t, local.runRestore("hq", source, "--yes").UsesArchive)
+			require.Equal(t, expected, listEventIDs(local.replay("hq-1", closed)))
+			require.Subset(t, listEventIDs(local.replay("hq-1", "")), expected)
+			local.WaitForStatus("hq-1", func(status api.Status) bool {
+				return int(findStoredLog(status, closed).ArchivedPosition) == len(expected)
+			})
+		})
+	}
 }

@@ -1,10 +1,12 @@
 package fault
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"regexp"
 	"runtime"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -14,8 +16,8 @@ import (
 // childTestVariable has the name of the test that runInChildProcess has started this process for.
 const childTestVariable = "REALMLOG_TEST_CHILD"
 
-// runInChildProcess calls run in a process that runs only the top-level test t. The clients of
-// other plans would otherwise share its Go scheduler and garbage collector, and add to its response times.
+// runInChildProcess calls run in a process that runs only the test t. The clients and link proxies of other fleets would
+// otherwise share its Go scheduler, garbage collector and race detector, whose stalls are link faults that no history records.
 // The child has the same binary, environment and fleet slots, and runs while the other parallel tests do.
 func runInChildProcess(t *testing.T, run func(), commandPrefix ...string) {
 	if os.Getenv(childTestVariable) == t.Name() {
@@ -24,7 +26,8 @@ func runInChildProcess(t *testing.T, run func(), commandPrefix ...string) {
 	}
 	executable, err := os.Executable()
 	require.NoError(t, err)
-	arguments := append(commandPrefix, executable, "-test.v", "-test.run=^"+regexp.QuoteMeta(t.Name())+"$")
+	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
+	arguments := append(commandPrefix, executable, "-test.v", "-test.run="+pattern, fmt.Sprint("-all-lasting-faults=", *runsAllLastingFaults))
 	child := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
 	child.Env = append(os.Environ(), childTestVariable+"="+t.Name())
 	// The kernel sends Pdeathsig when the starting thread ends.
@@ -33,6 +36,8 @@ func runInChildProcess(t *testing.T, run func(), commandPrefix ...string) {
 	defer runtime.UnlockOSThread()
 	output, err := child.CombinedOutput()
 	t.Logf("output of the child process:\n%s", output)
-	require.NoError(t, err)
-	require.Contains(t, string(output), "--- PASS: "+t.Name())
+	if err != nil {
+		t.Fatalf("the child process failed: %v", err)
+	}
+	require.Contains(t, string(output), "--- PASS: "+t.Name()+" (")
 }

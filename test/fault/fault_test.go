@@ -34,6 +34,7 @@ func init() {
 	flag.BoolVar(&soakPlan.hasRetention, "retention", false, "archive, and delete on every node what is archived; use it with large batches")
 	flag.BoolVar(&soakPlan.packsArchive, "pack-archive", false, "store packed groups in the archive of -retention")
 	flag.BoolVar(&soakPlan.exportsHalf, "export-half", false, "export half of the streams of headquarters; requires -workers 0 and no -extended-rate")
+	flag.BoolVar(&soakPlan.hasPriority, "priority", false, "give priority to a part of the streams of the sites; use it with link faults and large batches")
 	flag.IntVar(&soakPlan.nodeCores, "node-cores", 0, "GOMAXPROCS of a site node; 0 derives it from the size of the fleet")
 	flag.IntVar(&soakPlan.Workers, "workers", 2, "workers per realm; 0 disables builds")
 	flag.Float64Var(&soakPlan.extendedRate, "extended-rate", 0, "further requests per second and realm, of all forms and through all interfaces; above 0 it enables TLS")
@@ -52,10 +53,7 @@ func TestSoak(t *testing.T) {
 	}
 	p := soakPlan
 	p.Seed, p.faultClasses = cmp.Or(p.Seed, uint64(rand.Uint32())), strings.Fields(strings.ReplaceAll(*soakFaults, ",", " "))
-	require.Subset(t, append([]string{classDuplicate, classMember, classRestore, classRevoke, classFull, classStall}, faultClasses...), p.faultClasses, "-faults has an unknown class")
-	if p.previousExecutable != "" {
-		p.previousExecutable = harness.WrapReleaseBinary(t, p.previousExecutable)
-	}
+	require.Subset(t, append([]string{classDuplicate, classMember, classRestore, classPromotion, classRevoke, classFull, classStall}, faultClasses...), p.faultClasses, "-faults has an unknown class")
 	counts := runPlan(t, p).Counts
 	for name := range strings.FieldsFuncSeq(*soakRequiredCounts, func(separator rune) bool { return separator == ',' }) {
 		require.Positive(t, counts[name], name)
@@ -71,12 +69,19 @@ func newShortPlan(seed uint64, shape harness.Shape, classes ...string) plan {
 	}
 }
 
-// requireCoverage runs p and requires that its history has operations of each of the named kinds.
+// requireCounts runs p in a process of its own, and requires that its history has operations of each of the named kinds.
+func requireCounts(t *testing.T, p plan, countNames ...string) {
+	runInChildProcess(t, func() {
+		counts := runPlan(t, p).Counts
+		for _, name := range countNames {
+			require.Positive(t, counts[name], name)
+		}
+	})
+}
+
+// requireCoverage is requireCounts with the kinds that every plan with the default load has.
 func requireCoverage(t *testing.T, p plan, countNames ...string) {
-	counts := runPlan(t, p).Counts
-	for _, name := range append(countNames, "faults", "append/ok", "read/ok", "replay/ok", "subscription/ok") {
-		require.Positive(t, counts[name], name)
-	}
+	requireCounts(t, p, append(countNames, "faults", "append/ok", "read/ok", "replay/ok", "subscription/ok")...)
 }
 
 func TestPromisesHoldUnderProcessAndClockFaults(t *testing.T) {
@@ -169,7 +174,7 @@ func TestAppendsAcrossASilentLinkAreRefusedPromptly(t *testing.T) {
 	t.Parallel()
 	p := newShortPlan(8, harness.Shape{Sites: 1, Nodes: 3, HQNodes: 3}, classLink)
 	p.linkOutage = time.Hour
-	runInChildProcess(t, func() { requireCoverage(t, p, "unroutable_append/owner_unreachable") })
+	requireCoverage(t, p, "unroutable_append/owner_unreachable")
 }
 
 // The site's only node gets no fault, so its appends are examined whenever those of headquarters fail.
@@ -177,7 +182,7 @@ func TestAppendsAcrossASilentLinkAreRefusedPromptlyDuringOtherFaults(t *testing.
 	t.Parallel()
 	p := newShortPlan(8, harness.Shape{Sites: 1, Nodes: 1, HQNodes: 5}, classLink, classKill, classPause, classClock)
 	p.linkOutage = time.Hour
-	runInChildProcess(t, func() { requireCoverage(t, p, "unroutable_append/owner_unreachable", "fault_free_append") })
+	requireCoverage(t, p, "unroutable_append/owner_unreachable", "fault_free_append")
 }
 
 // The test is not parallel, because a shortage of CPU time explains a refusal.

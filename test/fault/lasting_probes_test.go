@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
@@ -17,6 +18,7 @@ import (
 	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/fleet"
 	"github.com/kolvana/realmlog/test/harness"
+	"github.com/kolvana/realmlog/test/hoststall"
 )
 
 const (
@@ -34,7 +36,7 @@ type probe struct {
 	send func(context.Context) error
 
 	mutex sync.Mutex
-	// successTimes count from the start of runProbes.
+	// successTimes count from the start of runProbes, without the stalls of the host.
 	successTimes []time.Duration
 	failures     []probeFailure
 }
@@ -119,24 +121,38 @@ func newBuildSender(requester *client.Client, owner string) func(context.Context
 }
 
 // runProbes starts each probe every probeInterval for duration, whether or not its earlier calls have returned.
-func (s *probeSet) runProbes(ctx context.Context, duration time.Duration) {
+// No time counts while the host stalls, so the stalls prolong the run, by at most harness.Timeout. It returns the counted time.
+func (s *probeSet) runProbes(t *testing.T, duration time.Duration) (end time.Duration) {
+	start := time.Now()
+	monitor, err := hoststall.StartWithSteal(t.TempDir(), start)
+	require.NoError(t, err)
+	readClock := func() time.Duration {
+		elapsed := time.Since(start)
+		return elapsed - monitor.ListStalls().SumBetween(0, elapsed)
+	}
 	var calls sync.WaitGroup
-	defer calls.Wait()
-	ctx, cancel := context.WithTimeout(ctx, duration)
-	defer cancel()
-	for start := time.Now(); ctx.Err() == nil; _ = notify.Sleep(ctx, probeInterval) {
+	ctx, cancel := context.WithTimeout(t.Context(), duration+harness.Timeout)
+	for ; ctx.Err() == nil && readClock() < duration; _ = notify.Sleep(ctx, min(probeInterval, duration-readClock())) {
+		timeout := monitor.ListStalls().ExtendTimeout(maxInterruption, time.Since(start))
 		for _, p := range s.probes {
-			calls.Go(func() {
-				err := callWithTimeout(ctx, maxInterruption, p.send)
-				p.mutex.Lock()
-				defer p.mutex.Unlock()
-				if err == nil {
-					p.successTimes = append(p.successTimes, time.Since(start))
-				} else {
-					p.failures = append(p.failures, probeFailure{time.Since(start), err})
-				}
-			})
+			calls.Go(func() { p.recordResult(callWithTimeout(ctx, timeout, p.send), readClock) })
 		}
+	}
+	end = min(readClock(), duration)
+	cancel()
+	calls.Wait()
+	t.Logf("the host has stalled for %.1f s", monitor.ListStalls().SumBetween(0, time.Since(start)).Seconds())
+	assert.NoError(t, monitor.Stop())
+	return end
+}
+
+func (p *probe) recordResult(err error, readClock func() time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if err == nil {
+		p.successTimes = append(p.successTimes, readClock())
+	} else {
+		p.failures = append(p.failures, probeFailure{readClock(), err})
 	}
 }
 

@@ -61,7 +61,7 @@ func TestServiceResumesDuringLastingFaults(t *testing.T) {
 				if *runsAllLastingFaults || slices.Contains(defaultLastingCases, name) {
 					t.Run(name, func(t *testing.T) {
 						t.Parallel()
-						require.NoError(t, runLastingFault(t, fault, roles.nodeIndexes, realms[0], realms[1]))
+						runInChildProcess(t, func() { require.NoError(t, runLastingFault(t, fault, roles.nodeIndexes, realms[0], realms[1])) })
 					})
 				}
 			}
@@ -71,12 +71,15 @@ func TestServiceResumesDuringLastingFaults(t *testing.T) {
 
 // The delay depends on a race, so its absence is no failure. Lost events and crashes are.
 func TestKnownIssueBuildsResumeInTimeWhileTheLeaderAndTheLinkNodeLoseLargeMessages(t *testing.T) {
+	t.Parallel()
 	fault := lastingFaults[slices.IndexFunc(lastingFaults, func(fault lastingFault) bool { return fault.name == "lost_large_messages" })]
-	if err := runLastingFault(t, fault, []int{0, 1}, fleet.FormatSiteName(1), fleet.HQ); err != nil {
-		t.Logf("expected failure: %v", err)
-	} else {
-		t.Log("the delay did not exceed its limit in this run")
-	}
+	runInChildProcess(t, func() {
+		if err := runLastingFault(t, fault, []int{0, 1}, fleet.FormatSiteName(1), fleet.HQ); err != nil {
+			t.Logf("expected failure: %v", err)
+		} else {
+			t.Log("the delay did not exceed its limit in this run")
+		}
+	})
 }
 
 // runLastingFault injects fault into the nodes of faultyRealm that have nodeIndexes in listNodesByRole.
@@ -103,7 +106,7 @@ func runLastingFault(t *testing.T, fault lastingFault, nodeIndexes []int, faulty
 	t.Logf("%s the fault has started", time.Now().UTC().Format("15:04:05.000"))
 	var fills errgroup.Group
 	fills.Go(func() error { return sendBulk(fault.bytesDuring) })
-	probes.runProbes(t.Context(), lastingFaultDuration)
+	probeEnd := probes.runProbes(t, lastingFaultDuration)
 	assert.NoError(t, errors.Join(runConcurrently(undoSteps), fills.Wait(), local.CheckCrashes()))
 	assert.True(t, slices.ContainsFunc(faulty, func(node *fleet.Node) bool {
 		log, err := os.ReadFile(node.LogPath)
@@ -116,9 +119,10 @@ func runLastingFault(t *testing.T, fault lastingFault, nodeIndexes []int, faulty
 	}
 	var longestInterruption time.Duration
 	for _, p := range probes.probes {
-		longest, err := p.checkInterruptions(recoveryTimeout, lastingFaultDuration)
+		longest, err := p.checkInterruptions(recoveryTimeout, probeEnd)
 		longestInterruption, interruptions = max(longestInterruption, longest), errors.Join(interruptions, err)
 	}
+	assert.Greater(t, probeEnd, recoveryTimeout+maxInterruption, "the stalls of the host have left too little time to detect an interruption")
 	t.Logf("longest interruption: %.1f s", longestInterruption.Seconds())
 
 	local.WaitForReady(local.ListNodeNames(faultyRealm)...)

@@ -38,6 +38,7 @@ const (
 	classDuplicate = "duplicate"
 	classMember    = "member"
 	classRestore   = "restore"
+	classPromotion = "promotion"
 	classRevoke    = "revoke"
 	classFull      = "full"
 )
@@ -61,6 +62,8 @@ type plan struct {
 	killsOnlyLastCopies bool
 	// exportsHalf restricts the exports of headquarters. It requires a fleet without workers.
 	exportsHalf bool
+	// hasPriority gives a part of the streams of the sites priority.
+	hasPriority bool
 	// placesMirrors keeps every mirror of headquarters on three nodes, however short it is.
 	placesMirrors bool
 	// hasRetention gives headquarters an archive, and every node a small budget.
@@ -69,6 +72,8 @@ type plan struct {
 	packsArchive bool
 	// hasGroupsAndPositions is as in traffic.ChainWorkload.
 	hasGroupsAndPositions bool
+	// hasKafkaConsumer reads all partitions of headquarters.
+	hasKafkaConsumer bool
 	// nodeCores is as in harness.Options.
 	nodeCores int
 	// extendedRate, if positive, enables TLS and a traffic.ExtendedWorkload of that rate.
@@ -80,6 +85,9 @@ type plan struct {
 }
 
 func (p plan) hasClass(class string) bool { return slices.Contains(p.faultClasses, class) }
+
+// hasChains reports whether events can be lost, so that the load must be a traffic.ChainWorkload.
+func (p plan) hasChains() bool { return p.hasClass(classRestore) || p.hasClass(classPromotion) }
 
 // injector injects the faults of a plan. Its methods run on several goroutines, so they return errors.
 type injector struct {
@@ -102,11 +110,12 @@ type faultSource func(ctx context.Context, random *rand.Rand) error
 func runPlan(t *testing.T, p plan) *checker.Report {
 	t.Logf("seed %d, fleet %+v, faults %v", p.Seed, p.Shape, p.faultClasses)
 	random := rand.New(rand.NewPCG(p.Seed, 1))
+	p.HasStandby = p.hasClass(classPromotion)
 	options := harness.Options{
-		Shape: p.Shape, HeartbeatInterval: heartbeatInterval, LeaseTimeout: leaseTimeout, NodeCores: p.nodeCores, SharesMemory: true,
+		Shape: p.Shape, HeartbeatInterval: heartbeatInterval, LeaseTimeout: leaseTimeout, NodeCores: p.nodeCores, SharesMemory: true, Kafka: p.hasKafkaConsumer,
 		ProxyPeers: p.hasClass(classPartition) || p.hasClass(classWorker) || p.hasClass(classRevoke),
 	}
-	if p.hasRandomTopology && !p.hasClass(classRestore) {
+	if p.hasRandomTopology && !p.hasChains() {
 		options.DirectLinks, options.Mirrors = generateTopology(random, p.Sites)
 		t.Logf("direct links %+v, mirrors through headquarters %v", options.DirectLinks, options.Mirrors)
 	}
@@ -117,6 +126,9 @@ func runPlan(t *testing.T, p plan) *checker.Report {
 	if p.exportsHalf {
 		configureExports(&options, &config)
 	}
+	if p.hasPriority {
+		configurePriority(&options, &config)
+	}
 	if p.hasRetention {
 		configureRetention(t, &options, &config, p.packsArchive)
 	}
@@ -124,7 +136,7 @@ func runPlan(t *testing.T, p plan) *checker.Report {
 		options.CertificateDirectory = configureExtendedLoad(t, p, &config)
 	}
 	i := &injector{plan: p, t: t, links: config.Links, executable: harness.BuildBinary(t)}
-	if p.hasClass(classRestore) {
+	if p.hasChains() {
 		i.configureRestores(&options, &config)
 	}
 	i.startFleet(options)
@@ -148,7 +160,7 @@ func runPlan(t *testing.T, p plan) *checker.Report {
 	if p.exportsHalf {
 		i.requireOnlyExportsStored(options.HQExports)
 	}
-	if p.hasClass(classRestore) {
+	if p.hasChains() {
 		i.requireOnlyExportedChainsStored()
 	}
 	report, err := checker.Check(directory, checker.DefaultLimits)
@@ -206,7 +218,14 @@ func (i *injector) startSession(config traffic.Config) string {
 	i.t.Logf("fleet in %s, history in %s", i.local.Directory(), directory)
 	config.Directory, config.ReportProgress = directory, i.logProgress
 	for _, node := range i.local.Nodes() {
+		if node.Realm == fleet.Standby {
+			config.StandbyHTTPAddresses = append(config.StandbyHTTPAddresses, node.HTTPAddress)
+			continue
+		}
 		config.HTTPAddresses = append(config.HTTPAddresses, node.HTTPAddress)
+		if i.hasKafkaConsumer && fleet.ExtractRealmName(node.Name) == fleet.HQ {
+			config.KafkaAddresses = map[string][]string{fleet.HQ: append(config.KafkaAddresses[fleet.HQ], node.KafkaAddress)}
+		}
 	}
 	require.NoError(i.t, callWithTimeout(i.t.Context(), i.settleTimeout, func(ctx context.Context) error {
 		i.session, err = traffic.Start(ctx, config)
@@ -244,6 +263,9 @@ func (i *injector) listSources() (sources []faultSource) {
 	}
 	if i.hasClass(classRestore) {
 		sources = append(sources, i.newRestoreSource(), i.interruptExport)
+	}
+	if i.hasClass(classPromotion) {
+		sources = append(sources, i.newPromotionSource())
 	}
 	return sources
 }
@@ -284,8 +306,9 @@ func (i *injector) sleepWithinRun(ctx context.Context, duration time.Duration) b
 // computeRemainingTime prolongs the faults and the load, by at most settleTimeout, until consumer groups have had each kind of
 // delivery and each realm with retention has deleted events. Both depend on the host's speed: a member receives a page only if
 // it outlives the leases of its predecessors, and a file expires only once a later one is full.
+// The stalls of the host prolong them too, by as much at most, so that they do not reduce the counts of faults and operations.
 func (i *injector) computeRemainingTime() time.Duration {
-	remaining := i.duration - i.session.Elapsed()
+	remaining := i.duration - i.session.Elapsed() + min(i.session.SumHostStalls(0), i.settleTimeout)
 	if i.session.LacksGroupDeliveries() || i.lacksDeletions.Load() {
 		remaining += i.settleTimeout
 	}

@@ -95,9 +95,11 @@ func (r realmInjector) holdFault(ctx context.Context, random *rand.Rand) error {
 	if sleepRandomly(ctx, random, faultDurations...); random.IntN(4) == 0 {
 		return nil
 	}
-	return callWithTimeout(ctx, checker.DefaultLimits.MaxUnavailability, func(ctx context.Context) error {
-		return r.session.WaitForAcknowledgement(ctx, r.realm.Name)
-	})
+	servedRealm := r.realm.Name
+	if servedRealm == fleet.Standby {
+		servedRealm = fleet.HQ
+	}
+	return r.session.WaitForAcknowledgementWithin(ctx, servedRealm, checker.DefaultLimits.MaxUnavailability)
 }
 
 func (r realmInjector) failMinority(ctx context.Context, random *rand.Rand) error {

@@ -33,17 +33,14 @@ func TestPromisesHoldAcrossRestores(t *testing.T) {
 			t.Parallel()
 			p := newShortPlan(seed, harness.Shape{Sites: 2, Nodes: 1, HQNodes: 3, Workers: 1}, classRestore, classKill)
 			p.duration, p.OperationsPerSecond, p.BuildRequestsPerSecond = 10*time.Second, 20, 1
-			counts := runPlan(t, p).Counts
-			for _, name := range []string{"restores", "chain_append/ok", "chain_append/lost", "grpc_token:received_events", "consumer:received_events", "copied_outputs"} {
-				require.Positive(t, counts[name], name)
-			}
+			requireCounts(t, p, "restores", "chain_append/ok", "chain_append/lost", "grpc_token:received_events", "consumer:received_events", "copied_outputs")
 		})
 	}
 }
 
 func newExportsEditor(prefixes []string) func(*node.Config) {
 	return func(config *node.Config) {
-		if config.Realm == fleet.HQ {
+		if config.Realm == fleet.HQ || config.Realm == fleet.Standby {
 			config.Exports = api.PrefixRules{{Realms: []string{"site-*"}, Prefixes: prefixes}, {Realms: []string{standby}, Prefixes: []string{"hq/"}}}
 		}
 	}
@@ -52,6 +49,8 @@ func newExportsEditor(prefixes []string) func(*node.Config) {
 func (i *injector) configureRestores(options *harness.Options, config *traffic.Config) {
 	require.True(i.t, i.Sites >= 2 && i.extendedRate == 0 && !i.hasClass(classLink) && !i.hasClass(classDuplicate),
 		"class %q needs two sites and no TLS, and excludes %q and %q", classRestore, classLink, classDuplicate)
+	require.False(i.t, i.hasClass(classPromotion) && (i.hasClass(classRestore) || i.hasClass(classWorker) || i.hasClass(classRevoke)),
+		"class %q excludes %q, %q and %q", classPromotion, classRestore, classWorker, classRevoke)
 	options.ConfigureNode, options.Mirrors = newExportsEditor(chainExports), map[string][]string{}
 	for number := 2; number <= i.Sites; number++ {
 		options.Mirrors[standby] = append(options.Mirrors[standby], fleet.FormatSiteName(number))

@@ -35,11 +35,16 @@ func hasDeletedOwnEvents(status api.Status) bool {
 	return len(logs) > 0 && logs[0].Name == status.Realm && logs[0].FirstLocalPosition > 1
 }
 
+// listDeletingRealms omits a site that gets no deletion permit, because either it or headquarters stays on the release.
+func (i *injector) listDeletingRealms() []*fleet.Realm {
+	return slices.DeleteFunc(slices.Clone(i.local.Realms()), func(realm *fleet.Realm) bool { return i.upgradesRealm(realm.Name) != i.upgradesRealm(fleet.HQ) })
+}
+
 // watchDeletions keeps i.lacksDeletions true until a node of each realm has reported a deletion from its own log, or ctx ends.
 func (i *injector) watchDeletions(ctx context.Context) {
 	i.lacksDeletions.Store(true)
 	defer i.lacksDeletions.Store(false)
-	for _, realm := range i.local.Realms() {
+	for _, realm := range i.listDeletingRealms() {
 		for hasDeleted := false; !hasDeleted && notify.Sleep(ctx, deletionPollInterval) == nil; {
 			hasDeleted = slices.ContainsFunc(realm.ListNodes(), func(member *fleet.Node) bool {
 				status, err := member.FetchStatus(ctx)
@@ -51,7 +56,7 @@ func (i *injector) watchDeletions(ctx context.Context) {
 
 // requireDeletions requires that each realm has deleted a part of its own log.
 func (i *injector) requireDeletions() {
-	for _, realm := range i.local.Realms() {
+	for _, realm := range i.listDeletingRealms() {
 		i.local.WaitForStatus(i.local.WaitForLeader(realm.Name).Name, hasDeletedOwnEvents)
 	}
 }

@@ -29,11 +29,11 @@ func TestPromisesHoldWhileAFleetOfTheReleaseIsUpgraded(t *testing.T) {
 	}
 }
 
-// The plan uses what the release lacks: an archive, retention, placed mirrors and consumer groups. site-02 is not upgraded.
-func TestPromisesHoldWhileAFleetOfFormat2IsUpgraded(t *testing.T) {
+// The fleet has an archive, retention, placed mirrors and consumer groups. site-02 is not upgraded.
+func TestPromisesHoldWhileAFleetThatDeletesIsUpgraded(t *testing.T) {
 	t.Parallel()
 	p := newShortPlan(14, harness.Shape{Sites: 2, Nodes: 3, HQNodes: 5, Workers: 2}, classKill, classLink)
-	p.previousExecutable, p.upgradedRealms = harness.FindFormat2Binary(t), "hq,site-01"
+	p.previousExecutable, p.upgradedRealms = harness.ReleaseBinary(t), "hq,site-01"
 	p.hasRetention, p.placesMirrors, p.GroupMembers, p.BatchEvents, p.linkOutage = true, true, 3, 256, p.linkOutage/2
 	requireCoverage(t, p, "remote_append/ok", "remote_read/ok", "want/ok", "run/RunSucceeded", "client:group_page")
 }

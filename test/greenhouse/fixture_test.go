@@ -24,6 +24,8 @@ type devFleet struct {
 	controlAddress string
 	// httpAddresses has one node per realm.
 	httpAddresses map[string]string
+	// firstNodes describes those nodes.
+	firstNodes map[string]fleet.NodeDescription
 }
 
 func createFleetDirectory(t *testing.T) string {
@@ -44,7 +46,9 @@ func startDevFleet(t *testing.T, directory string, flags ...string) devFleet {
 	})
 	description, err := fleet.NewControlClient(dev.controlAddress).DescribeFleet(t.Context())
 	require.NoError(t, err)
+	dev.firstNodes = map[string]fleet.NodeDescription{}
 	for _, realm := range description.Realms {
+		dev.firstNodes[realm.Name] = realm.Nodes[0]
 		dev.httpAddresses[realm.Name] = realm.Nodes[0].HTTPAddress
 	}
 	return dev

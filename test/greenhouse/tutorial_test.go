@@ -21,7 +21,15 @@ import (
 // tutorialHQAddress stands for the HTTP address of headquarters in the tutorial.
 const tutorialHQAddress = "127.0.0.1:21000"
 
+// tutorialKafkaAddress stands for its Kafka address.
+const tutorialKafkaAddress = "127.0.0.1:21092"
+
+// tutorialMQTTArguments stands for the MQTT address of site-01.
+const tutorialMQTTArguments = "-h 127.0.0.1 -p 21883"
+
 var (
+	// clientPattern matches the programs that only the last steps need.
+	clientPattern       = regexp.MustCompile(`\b(mosquitto_pub|kcat)\b`)
 	consoleBlockPattern = regexp.MustCompile("(?s)```console(\n.*?)\n```")
 	// queryPattern matches the read-only commands, which are repeated until asynchronous work has reached the documented state.
 	queryPattern = regexp.MustCompile(`^realmlog (read|status|\w+ (list|why|cat)) `)
@@ -83,12 +91,17 @@ func TestTutorialCommandsPrintTheDocumentedOutput(t *testing.T) {
 	devFlags, startsFleet := strings.CutPrefix(parseTutorial(string(markdown))[0].command, "realmlog dev ")
 	require.True(t, startsFleet)
 	dev := startDevFleet(t, createFleetDirectory(t), strings.Fields(devFlags)...)
-	addresses := strings.NewReplacer(fleet.DefaultControlAddress, dev.controlAddress, tutorialHQAddress, dev.httpAddresses["hq"])
+	addresses := strings.NewReplacer(fleet.DefaultControlAddress, dev.controlAddress, tutorialHQAddress, dev.httpAddresses["hq"],
+		tutorialKafkaAddress, dev.firstNodes["hq"].KafkaAddress,
+		tutorialMQTTArguments, "-h "+strings.Replace(dev.firstNodes["site-01"].MQTTAddress, ":", " -p ", 1))
 	steps := parseTutorial(addresses.Replace(string(markdown)))
 	require.Len(t, steps, strings.Count(string(markdown), "\n$ "))
 
 	require.NoError(t, steps[0].checkOutput(dev.ReadOutput().Stdout))
 	for _, step := range steps[1:] {
+		if program := clientPattern.FindString(step.command); program != "" {
+			skipWithoutProgram(t, program)
+		}
 		execute := func(ctx context.Context) error { return step.execute(ctx, directory, dev.controlAddress) }
 		if queryPattern.MatchString(step.command) {
 			harness.WaitUntil(t, execute)

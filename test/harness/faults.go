@@ -71,6 +71,15 @@ func (f *Fleet) ReplaceData(nodeName, sourceDirectory string) {
 	require.NoError(f.t, os.CopyFS(f.Node(nodeName).DataDirectory, os.DirFS(sourceDirectory)))
 }
 
+// RestartAndAdopt starts the named nodes, whose data directories are copies, and declares those to be the latest.
+func (f *Fleet) RestartAndAdopt(nodeNames ...string) {
+	f.t.Helper()
+	f.Restart(nodeNames...)
+	for _, name := range nodeNames {
+		WaitUntil(f.t, f.Node(name).AdoptUntilReady)
+	}
+}
+
 // Cut resets and refuses the connections of the named links. See Link for names.
 func (f *Fleet) Cut(linkNames ...string) { f.setLinkStates(linkNames, linkproxy.StateCut) }
 

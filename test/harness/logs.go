@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	failureExcerptLines = 25
+	failureExcerptLines = 6
 	crashExcerptBytes   = 6 << 10
 )
 

@@ -1,7 +1,7 @@
 package harness
 
 import (
-	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -13,45 +13,18 @@ import (
 )
 
 // ReleaseFormat is the highest format version that the previous release supports.
-const ReleaseFormat = format.V1
+const ReleaseFormat = format.V2
 
-// ReleaseBinary returns a program that runs the previous release: $REALMLOG_RELEASE_BINARY,
-// or else the result of `make build-release`. Without either it skips the test.
+// ReleaseBinary returns the binary of the previous release. Without `make build-release` it skips the test.
 func ReleaseBinary(t testing.TB) string {
-	t.Helper()
-	binary := os.Getenv("REALMLOG_RELEASE_BINARY")
-	if binary == "" {
-		binary = findEarlierBinary(t, "realmlog")
-	}
-	return WrapReleaseBinary(t, binary)
-}
-
-// FindFormat2Binary returns the binary of the commit that froze format version 2. Without `make build-release` it skips the test.
-func FindFormat2Binary(t testing.TB) string {
-	t.Helper()
-	return findEarlierBinary(t, "realmlog-format2")
-}
-
-func findEarlierBinary(t testing.TB, name string) string {
 	t.Helper()
 	moduleDirectory, err := findModuleDirectory()
 	require.NoError(t, err)
-	binary := filepath.Join(moduleDirectory, ".tools", "release", name)
+	binary := filepath.Join(moduleDirectory, ".tools", "release", fmt.Sprintf("realmlog-format%d", ReleaseFormat))
 	if _, err := os.Stat(binary); err != nil {
 		t.Skipf("requires `make build-release`: %v", err)
 	}
 	return binary
-}
-
-// WrapReleaseBinary returns a program that runs binary without the configuration keys that the previous release refuses.
-func WrapReleaseBinary(t testing.TB, binary string) string {
-	t.Helper()
-	moduleDirectory, err := findModuleDirectory()
-	require.NoError(t, err)
-	require.FileExists(t, binary)
-	launcher, script := filepath.Join(t.TempDir(), "realmlog"), filepath.Join(moduleDirectory, "test", "harness", "testdata", "run-release.sh")
-	require.NoError(t, errors.Join(os.Symlink(script, launcher), os.Symlink(binary, launcher+".target")))
-	return launcher
 }
 
 // ReplaceBinary stops the named nodes and workers and starts them with executable. It does not wait for readiness.

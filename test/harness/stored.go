@@ -12,6 +12,7 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/log/eventlog"
+	"github.com/kolvana/realmlog/internal/log/tailjournal"
 	"github.com/kolvana/realmlog/internal/node"
 )
 
@@ -30,10 +31,13 @@ func (f *Fleet) EditConfig(edit func(*node.Config), nodeNames ...string) {
 // ReadStoredMirrors returns every row of the mirrors and archives of origin on the disk
 // of a stopped node, including placeholders and what is not committed.
 func (f *Fleet) ReadStoredMirrors(nodeName, origin string) (events []api.Event) {
-	directories, err := filepath.Glob(filepath.Join(f.CopyData(nodeName), "store", "mirrors", origin+".*"))
+	storeDirectory := filepath.Join(f.CopyData(nodeName), "store")
+	directories, err := filepath.Glob(filepath.Join(storeDirectory, "mirrors", origin+".*"))
+	require.NoError(f.t, err)
+	journal, err := tailjournal.Open(&vfs.OS{}, filepath.Join(storeDirectory, "journal"), tailjournal.Options{})
 	require.NoError(f.t, err)
 	for _, directory := range directories {
-		log, err := eventlog.Open(&vfs.OS{}, directory, eventlog.Options{})
+		log, err := eventlog.Open(&vfs.OS{}, directory, eventlog.Options{Journal: journal.SelectLog(filepath.Base(directory))})
 		require.NoError(f.t, err)
 		for position := api.Position(1); position <= log.End(); {
 			block, err := log.ReadBlock(position, eventlog.AllColumns)

@@ -34,7 +34,7 @@ type httpAnswer struct {
 	text   string
 	api.AppendResult
 	Results []api.AppendResult
-	Events  []storedEvent
+	Events  []storedEvent `json:"events"`
 	Streams []api.StreamInfo
 	Cursor  api.Cursor
 	End     bool

@@ -6,7 +6,9 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -32,7 +34,7 @@ func TestInterruptedImportIsCompletedWithoutDuplicates(t *testing.T) {
 	t.Parallel()
 	local, _ := startSingleNode(t)
 	store := local.NewClient("hq")
-	options := importer.Options{ExpectedVersion: api.AnyVersion}
+	options := importer.Options{ExpectedVersion: api.AnyVersion, Source: "first"}
 	requireImport := func(input io.Reader, appendedCount, duplicateCount int) {
 		t.Helper()
 		summary, err := importer.Import(t.Context(), store, input, options)
@@ -46,7 +48,9 @@ func TestInterruptedImportIsCompletedWithoutDuplicates(t *testing.T) {
 	withoutIDs := formatLines("hq/file-", 3000, false)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	partial, err := importer.Import(ctx, store, strings.NewReader(withoutIDs), importer.Options{ExpectedVersion: api.AnyVersion, OnProgress: func(importer.Summary) { cancel() }})
+	partial, err := importer.Import(ctx, store, strings.NewReader(withoutIDs), importer.Options{
+		ExpectedVersion: api.AnyVersion, Source: "first", OnProgress: func(importer.Summary) { cancel() },
+	})
 	require.ErrorIs(t, err, context.Canceled)
 	requireImport(strings.NewReader("\uFEFF"+strings.ReplaceAll(withoutIDs, "\n", "\r\n\r\n")), 3000-partial.AppendedCount, partial.AppendedCount)
 
@@ -59,6 +63,7 @@ func TestInterruptedImportIsCompletedWithoutDuplicates(t *testing.T) {
 		}
 	}
 	// Another file without IDs has other events, although it starts alike.
+	options.Source = "second"
 	requireImport(strings.NewReader(formatLines("hq/file-", 2, false)), 2, 0)
 }
 
@@ -75,53 +80,41 @@ func TestImportAppendsFromAPipeBeforeItEnds(t *testing.T) {
 	require.Equal(t, 2, summary.AppendedCount)
 }
 
-func TestGrownFileWithoutIDsIsNeitherDuplicatedNorSkippedSilently(t *testing.T) {
+func TestCommandNamesLinesByTheirFile(t *testing.T) {
 	t.Parallel()
 	local, node := startSingleNode(t)
-	path := filepath.Join(t.TempDir(), "events.jsonl")
+	directory := t.TempDir()
 	for _, step := range []struct {
-		lineCount         int
-		overlap, expected string
+		name, text, flag, expected string
 	}{
-		{2, "", "3 events appended, 0 already stored"},
-		{6000, "", "lines 1 to 3 equal a file that was imported earlier"},
-		{6000, "yes", `"yes" must be skip or append`},
-		{6000, "skip", "5998 events appended, 3 already stored"},
-		{6000, "", "^0 events appended, 6001 already stored"},
-		{6003, "", "lines 1 to 6001 equal"},
-		{6003, "skip", "^3 events appended, 6001 already stored"},
-		{9, "append", "^9 events appended, 1 already stored"},
-		{9, "", "^0 events appended, 10 already stored"},
-		{12, "skip", "^3 events appended, 10 already stored"},
+		{"a.log", "1\n2\n", "--raw", "^2 events appended, 0 already stored\n$"},
+		{"a.log", "1\n2\n3\n", "--raw", `^1 events appended, 2 already stored\n.*earlier import of "a.log".*--source`},
+		{"a.log.1", "1\n2\n3\n4\n", "--raw", `pass --source "a.log" if this is that file.*\(0 events appended`},
+		{"a.log.1", "1\n2\n3\n4\n", "--source=a.log", "^1 events appended, 3 already stored\n$"},
+		{"a.log", "1\n5\n", "--raw", `line 2: event_id_conflict.*rotation.*--source.*\(0 events appended`},
+		{"a.log", "1\n5\n", "--source=second", "^2 events appended"},
+		{"b.log", "1\n5\n", "--raw", "^2 events appended"},
+		{"b.log", "1\n5\n", "--source=", "--source must not be empty"},
 	} {
-		require.NoError(t, os.WriteFile(path, []byte(formatLines("hq/own-id-", 1, true)+formatLines("hq/a", step.lineCount, false)), 0o600))
-		result := local.RunCommand("hq", "append", "--file", path, "--overlap", step.overlap)
+		path := filepath.Join(directory, step.name)
+		require.NoError(t, os.WriteFile(path, []byte(step.text), 0o600))
+		arguments := slices.Compact([]string{"append", "hq/log", "--type", "T", "--file", path, "--raw", step.flag})
+		result := local.RunCommand("hq", arguments...)
 		require.Regexp(t, step.expected, result.Stdout+result.Stderr, "%+v", step)
 	}
-	require.EqualValues(t, (6003+12)/3-1, node.get(t, "/v1/streams/hq/a1").LastVersion)
+	require.EqualValues(t, 7, node.get(t, "/v1/streams/hq/log").LastVersion)
 }
 
-func TestLinesAddedDuringAnImportBelongToTheNextOne(t *testing.T) {
+func TestCommandSaysThatLinesOfAPipeGetNewIDs(t *testing.T) {
 	t.Parallel()
-	local, _ := startSingleNode(t)
-	input := &growingInput{strings.NewReader(formatLines("hq/a", 3, false)), formatLines("hq/a", 5, false)}
-	for _, expectedCount := range []int{3, 2} {
-		summary, err := importer.Import(t.Context(), local.NewClient("hq"), input, importer.Options{ExpectedVersion: api.AnyVersion, Overlap: importer.OverlapSkip})
-		require.NoError(t, err)
-		require.Equal(t, expectedCount, summary.AppendedCount)
-		input.Reset(input.grownText)
+	local, node := startSingleNode(t)
+	path := filepath.Join(t.TempDir(), "pipe")
+	require.NoError(t, syscall.Mkfifo(path, 0o600))
+	for range 2 {
+		go func() { _ = os.WriteFile(path, []byte("1\n"), 0o600) }()
+		result := local.RunCommand("hq", "append", "hq/log", "--type", "T", "--raw", "--file", path)
+		require.Zero(t, result.ExitCode)
+		require.Regexp(t, "got new ones.*--source", result.Stderr)
 	}
-}
-
-// growingInput has grownText once it has been rewound.
-type growingInput struct {
-	*strings.Reader
-	grownText string
-}
-
-func (g *growingInput) Seek(offset int64, whence int) (int64, error) {
-	if whence == io.SeekStart {
-		g.Reset(g.grownText)
-	}
-	return g.Reader.Seek(offset, whence)
+	require.EqualValues(t, 1, node.get(t, "/v1/streams/hq/log").LastVersion)
 }

@@ -107,7 +107,8 @@ func TestConsumerResumesAfterAKillAndIgnoresCursorEvents(t *testing.T) {
 	for round, signal := range []os.Signal{os.Kill, os.Interrupt, os.Interrupt} {
 		consumer := harness.StartCommand(t, "replay", "--endpoint", string(node), "--follow", "--json", "--after=1", "--consumer=warehouse")
 		position := node.post(t, "/v1/streams/hq/a", formatAppend(round*3, 3, "0")).Position
-		saved, err := store.ReadStream(t.Context(), api.ReadStreamRequest{Stream: "hq/consumer/warehouse", From: new(api.Version(round)), Wait: true})
+		// Each run has a claim and one save.
+		saved, err := store.ReadStream(t.Context(), api.ReadStreamRequest{Stream: "hq/consumer/warehouse", From: new(api.Version(2*round + 1)), Wait: true})
 		require.NoError(t, err)
 		require.Regexp(t, fmt.Sprintf(`^{"cursor":%d,"event_time":"[^"]+","token":"[^"]+"}$`, position), string(saved.Events[0].Data))
 		consumer.SendSignal(signal)
@@ -116,10 +117,10 @@ func TestConsumerResumesAfterAKillAndIgnoresCursorEvents(t *testing.T) {
 		require.Regexp(t, fmt.Sprintf(`^.*"id":"%d".*\n.*\n.*\n$`, round*3), result.Stdout)
 	}
 	require.Empty(t, local.RunCommand("hq", "replay", "--consumer=warehouse").Stdout)
-	require.EqualValues(t, 2, node.get(t, "/v1/streams/hq/consumer/warehouse").LastVersion)
+	require.EqualValues(t, 6, node.get(t, "/v1/streams/hq/consumer/warehouse").LastVersion)
 }
 
-func TestSecondConsumerWithTheSameNameIsStopped(t *testing.T) {
+func TestEarlierConsumerWithTheSameNameIsStopped(t *testing.T) {
 	t.Parallel()
 	local, _ := startSingleNode(t)
 	store := local.NewClient("hq")
@@ -127,21 +128,15 @@ func TestSecondConsumerWithTheSameNameIsStopped(t *testing.T) {
 	require.NoError(t, err)
 	second, err := client.OpenConsumer(t.Context(), store, "shared", api.ReadEventsRequest{Wait: true})
 	require.NoError(t, err)
-	// A single save could be the late one of a killed process.
-	for index := range 2 {
-		first.Acknowledge(api.Event{Cursor: api.Cursor(index + 1)})
-		_, err = store.ReadStream(t.Context(), api.ReadStreamRequest{Stream: "hq/consumer/shared", From: new(api.Version(index)), Wait: true})
-		require.NoError(t, err)
-	}
-	require.NoError(t, first.Close())
+	require.NoError(t, second.Close())
 	ctx, cancel := context.WithTimeout(t.Context(), harness.Timeout)
 	defer cancel()
-	for page, pageError := range second.ReadPages(ctx) {
+	for page, pageError := range first.ReadPages(ctx) {
 		for _, event := range page.Events {
-			second.Acknowledge(event)
+			first.Acknowledge(event)
 		}
 		err = pageError
 	}
 	require.ErrorContains(t, err, "another process")
-	require.ErrorContains(t, second.Close(), "another process")
+	require.ErrorContains(t, first.Close(), "another process")
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"os"
 	"regexp"
@@ -58,10 +59,11 @@ func readMetricNames(t *testing.T, path string) []string {
 
 func TestAlertRulesAndManualMatchTheExportedMetrics(t *testing.T) {
 	t.Parallel()
-	local := harness.Start(t, harness.Options{Shape: harness.Shape{Sites: 1, Nodes: 1, HQNodes: 1}, TLS: true})
+	local := harness.Start(t, harness.Options{Shape: harness.Shape{Sites: 1, Nodes: 1, HQNodes: 1, HasStandby: true}, TLS: true})
 	require.Zero(t, local.RunCommand("hq", "replay", "--group=stock").ExitCode)
 	waitForSamples(t, local, "hq-1", map[string]float64{`realmlog_remote_health{remote_realm="site-01",state="unknown"}`: 0})
 	samples := scrapeNode(t, local, "hq-1")
+	maps.Copy(samples, scrapeNode(t, local, "standby-1"))
 	documented := readMetricNames(t, "../../deploy/prometheus/README.md")
 	histogramSuffix := regexp.MustCompile(`_(bucket|sum|count)$`)
 	var exported []string

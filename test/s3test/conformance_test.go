@@ -67,8 +67,12 @@ func TestBucketAndDirectoryKeepTheContractOfAStore(t *testing.T) {
 			require.Equal(t, "her", string(part))
 			require.Equal(t, keys, listKeys(t, store, "", ""))
 			require.Equal(t, keys[1:3], listKeys(t, store, "log/", "log/1"))
+			require.NoError(t, store.Create(ctx, "manifest/garbage", []byte("garbage")))
 			require.NoError(t, store.Delete(ctx, "manifest/1"))
 			require.NoError(t, store.Delete(ctx, "manifest/1"))
+			require.NoError(t, store.Delete(ctx, "manifest/1", "manifest/garbage", "manifest/missing"))
+			_, deletedErr := store.Read(ctx, "manifest/garbage")
+			require.ErrorIs(t, deletedErr, fs.ErrNotExist)
 			require.Equal(t, keys[:3], listKeys(t, store, "", ""))
 
 			canceled, cancel := context.WithCancel(ctx)

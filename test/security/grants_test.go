@@ -134,12 +134,15 @@ func TestMaintenanceNeedsAdminWithoutPrefix(t *testing.T) {
 	credentials := f.addUser("limited", "read", "append", "worker", "admin:hq/")
 	limited := f.connectClient(credentials, "hq")
 	requireDenied(t,
-		limited.Init(ctx), limited.AddMember(ctx, f.Node("hq-1").Member()), limited.RemoveMember(ctx, "hq-1"),
+		limited.Init(ctx), limited.Adopt(ctx), limited.AddMember(ctx, f.Node("hq-1").Member()), limited.RemoveMember(ctx, "hq-1"),
 		limited.Backup(ctx, api.BackupRequest{}, io.Discard),
 		extractError(limited.Verify(ctx)),
 		extractError(limited.CheckRestoreTarget(ctx)),
 		extractError(limited.Restore(ctx, api.RestoreRequest{}, strings.NewReader("backup"))),
 		extractError(limited.FenceMirror(ctx, api.FenceRequest{Realm: "site-01"})),
+		extractError(limited.RepairArchive(ctx, api.RepairArchiveRequest{})),
+		extractError(limited.Promote(ctx, api.PromoteRequest{})),
+		extractError(limited.Recover(ctx, api.RecoverRequest{})),
 		extractError(limited.RetireRealm(ctx, api.RetireRequest{Realm: "site-01"})),
 		extractError(limited.ResolveFork(ctx, api.ResolveForkRequest{Realm: "site-01"})),
 		f.callHTTP(credentials, "hq", "GET /v1/backup", nil),
@@ -186,7 +189,7 @@ func TestConsumerResumesWithinGrantedPrefixes(t *testing.T) {
 	store := f.connectClient(f.addUser("warehouse", "read:hq/open/", "read:hq/consumer/warehouse", "append:hq/consumer/warehouse"), "hq")
 	for _, stream := range []string{"hq/open/a", "hq/open/b"} {
 		require.NoError(t, extractError(f.NewClient("hq").Append(t.Context(), newAppend("hq/private", "Reading"), newAppend(stream, "Reading"))))
-		consumer, err := client.OpenConsumer(t.Context(), store, "warehouse", api.ReadEventsRequest{})
+		consumer, err := client.OpenConsumer(t.Context(), store, "warehouse", api.ReadEventsRequest{Filter: api.Filter{StreamPrefix: "hq/open/"}})
 		require.NoError(t, err)
 		var delivered []string
 		for page, err := range consumer.ReadPages(t.Context()) {

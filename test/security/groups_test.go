@@ -19,7 +19,7 @@ func TestGrantsApplyToConsumerGroups(t *testing.T) {
 	requireDenied(t, extractError(client.JoinGroup(t.Context(), store, "other", client.GroupOptions{})),
 		f.callHTTP(user, "hq", "POST /v1/groups/stock/members", map[string]any{"stream_prefix": "hq/private"}))
 
-	member, err := client.JoinGroup(t.Context(), store, "stock", client.GroupOptions{})
+	member, err := client.JoinGroup(t.Context(), store, "stock", client.GroupOptions{GroupSettings: api.GroupSettings{StreamPrefix: "hq/open/"}})
 	require.NoError(t, err)
 	var delivered []string
 	for page, err := range member.ReadPages(t.Context()) {
@@ -31,25 +31,8 @@ func TestGrantsApplyToConsumerGroups(t *testing.T) {
 	}
 	require.Equal(t, []string{"hq/open/a"}, delivered)
 	require.NoError(t, f.callHTTP(observer, "hq", "GET /v1/groups/stock", nil))
-	requireDenied(t, f.callHTTP(observer, "hq", "POST /v1/groups/stock/members", nil), f.callHTTP(observer, "hq", "DELETE /v1/groups/stock", nil),
+	requireDenied(t, f.callHTTP(observer, "hq", "POST /v1/groups/stock/members", map[string]any{"stream_prefix": "hq/open/"}), f.callHTTP(observer, "hq", "DELETE /v1/groups/stock", nil),
 		f.callHTTP(observer, "hq", "POST /v1/groups/stock/members/"+member.ID()+"/leave", nil),
 		f.callHTTP(observer, "hq", "POST /v1/groups/stock/reset", map[string]any{"to": "start"}))
 	require.NoError(t, member.Close())
-}
-
-func TestMemberThatCannotReadAllEventsOfItsGroupIsRefused(t *testing.T) {
-	f := startFleet(t, harness.Options{})
-	joinGroup := func(userName string, grants ...string) error {
-		user := f.addUser(userName, append(grants, "read:hq/consumer/group/stock", "append:hq/consumer/group/stock")...)
-		member, err := client.JoinGroup(t.Context(), f.connectClient(user, "hq"), "stock", client.GroupOptions{})
-		require.Equal(t, api.CodeOf(err), api.CodeOf(f.callHTTP(user, "hq", "POST /v1/groups/stock/members", nil)))
-		if err != nil {
-			return err
-		}
-		return member.Close()
-	}
-	require.NoError(t, joinGroup("first", "read:hq/orders/", "read:hq/returns/", "read:hq/consumer/first"))
-	require.NoError(t, joinGroup("equal", "read:hq/orders/", "read:hq/returns/"))
-	require.NoError(t, joinGroup("wider", "read:hq/"))
-	requireDenied(t, joinGroup("narrower", "read:hq/orders/"))
 }

@@ -30,7 +30,7 @@ func (s *overtakenStore) Append(ctx context.Context, appends ...api.StreamAppend
 }
 
 func (f fixture) importLog(store api.Store, text string) {
-	options := importer.Options{Stream: "hq/log", Type: "Line", Format: importer.FormatRaw, ExpectedVersion: api.AnyVersion, Overlap: importer.OverlapSkip}
+	options := importer.Options{Stream: "hq/log", Type: "Line", Format: importer.FormatRaw, ExpectedVersion: api.AnyVersion, Source: "log"}
 	require.NoError(f.t, extractError(importer.Import(f.t.Context(), store, strings.NewReader(text), options)))
 }
 
@@ -49,6 +49,7 @@ func TestConcurrentImportsOfTwoCopiesWithoutAReadGrantStoreEachLineOnce(t *testi
 	store := f.connectClient(f.addUser("logger", "append:hq/log"), "hq")
 	f.importLog(&overtakenStore{Store: store, overtake: func() { f.importLog(store, "0\n") }}, "0\n1\n")
 	f.importLog(&overtakenStore{Store: store, overtake: func() { f.importLog(store, "0\n1\n2\n") }}, "0\n1\n2\n3\n")
+	f.importLog(store, "0\n1\n2\n")
 	require.Equal(t, []string{"0", "1", "2", "3"}, f.readImportedLines())
 }
 
@@ -57,27 +58,4 @@ func TestOtherWritersDoNotStopAnImportWithoutAReadGrant(t *testing.T) {
 	store := f.connectClient(f.addUser("logger", "append:hq/log"), "hq")
 	f.importLog(&overtakenStore{Store: store, isRepeated: true, overtake: func() { require.NoError(t, f.appendEvent(store, "hq/log")) }}, "0\n1\n")
 	require.Equal(t, []string{"0", "1"}, f.readImportedLines())
-}
-
-func TestVersionHandleRevealsNothingAndAppliesToOneVersionOfOneStream(t *testing.T) {
-	f := startFleet(t, harness.Options{})
-	store := f.connectClient(f.addUser("logger", "append:hq/log"), "hq")
-	appendAt := func(stream string, expected api.Version) error {
-		part := newAppend(stream, "Line")
-		part.ExpectedVersion = expected
-		return extractError(store.Append(t.Context(), part))
-	}
-	requireConflict := func(stream string, expected api.Version) *api.Version {
-		conflict := api.AsError(appendAt(stream, expected), api.CodeInternal)
-		require.Equal(t, api.CodeWrongExpectedVersion, conflict.Code)
-		require.Equal(t, expected == api.ProbeVersion, conflict.CurrentVersion != nil)
-		return conflict.CurrentVersion
-	}
-	first, second := *requireConflict("hq/log", api.ProbeVersion), *requireConflict("hq/log", api.ProbeVersion)
-	require.True(t, first.IsHandle())
-	require.NotEqual(t, first, second)
-	requireConflict("hq/log-other", first)
-	requireConflict("hq/log", first^1<<20)
-	require.NoError(t, appendAt("hq/log", first))
-	requireConflict("hq/log", second)
 }

@@ -49,6 +49,7 @@ func TestJobReadsStoreWithoutWorkerRightsAndNoSecretIsStored(t *testing.T) {
 		stored.Write(event.Metadata)
 	}
 	require.Contains(t, stored.String(), `user "job" lacks the grant`)
+	require.Contains(t, f.readLog("hq-worker-1"), "they can read its credentials")
 	text := stored.String() + f.readLog("hq-1") + f.readLog("hq-worker-1")
 	require.NotRegexp(t, "client-worker|mistyped-secret|PRIVATE KEY", text)
 	for _, name := range []string{"admin.token", "admin.password"} {
@@ -67,9 +68,10 @@ func TestJobCannotReadTokenFromWorkerProcess(t *testing.T) {
 	directory := harness.CreateFleetDirectory(t)
 	require.NoError(t, os.Chmod(directory, 0o777))
 	require.NoError(t, exec.Command("install", harness.BuildBinary(t), admin.CA, certs.LocateRevocations(admin.CA), directory).Run())
-	worker := harness.NewCommand(t.Context(), t, "worker", "--name=board", "--work-dir=.", "--ca=ca.crt", "--pass-env=REALMLOG_TOKEN", "--endpoint", f.Node("hq-1").GRPCAddress)
+	worker := harness.NewCommand(t.Context(), t, "worker", "--name=board", "--work-dir=.", "--ca=ca.crt", "--inherit-env=REALMLOG_TOKEN",
+		"--pass-env=DATABASE_PASSWORD", "--endpoint", f.Node("hq-1").GRPCAddress)
 	worker.Path, worker.Dir = filepath.Join(directory, "realmlog"), directory
-	worker.Env = []string{"PATH=" + os.Getenv("PATH"), "REALMLOG_TOKEN=" + strings.TrimSpace(string(token))}
+	worker.Env = []string{"PATH=" + os.Getenv("PATH"), "REALMLOG_TOKEN=" + strings.TrimSpace(string(token)), "DATABASE_PASSWORD=hunter2"}
 	if os.Getuid() == 0 {
 		worker.SysProcAttr.Credential = &syscall.Credential{Uid: 65534, Gid: 65534}
 	}
@@ -82,6 +84,7 @@ func TestJobCannotReadTokenFromWorkerProcess(t *testing.T) {
 	require.Contains(t, output, "REALMLOG_CA=")
 	require.Contains(t, output, "Permission denied")
 	require.NotContains(t, output, "rlt_")
+	require.NotContains(t, output, "hunter2")
 }
 
 func TestOtherUsersCannotReadDataBackupsOrOutputs(t *testing.T) {
@@ -93,7 +96,8 @@ func TestOtherUsersCannotReadDataBackupsOrOutputs(t *testing.T) {
 	require.Zero(t, f.RunCommand("hq", "want", "create", "hq/hq/1", "--wait").ExitCode)
 	require.Zero(t, f.RunCommand("hq", "backup", filepath.Join(directory, "hq.backup")).ExitCode)
 	f.Stop("hq-1")
-	for _, root := range []string{directory, f.Node("hq-1").DataDirectory} {
+	require.DirExists(t, filepath.Join(f.Node("hq-1").DataDirectory, "outputs"))
+	for root, minEntryCount := range map[string]int{directory: 1, f.Node("hq-1").DataDirectory: 2} {
 		entryCount := 0
 		require.NoError(t, filepath.Walk(root, func(path string, info os.FileInfo, err error) error {
 			if err == nil && path != root {
@@ -102,6 +106,6 @@ func TestOtherUsersCannotReadDataBackupsOrOutputs(t *testing.T) {
 			}
 			return err
 		}))
-		require.GreaterOrEqual(t, entryCount, 2)
+		require.GreaterOrEqual(t, entryCount, minEntryCount)
 	}
 }

@@ -84,3 +84,32 @@ func TestBackupEndsWithItsClientButNotAtACertificateRenewal(t *testing.T) {
 
 	require.Error(t, store.Backup(t.Context(), api.BackupRequest{}, writerFunc(func(data []byte) (int, error) { return len(data), store.Close() })))
 }
+
+func TestClientUsesItsRenewedCertificateAsSoonAsThePreviousOneIsRefused(t *testing.T) {
+	f := startFleet(t, harness.Options{})
+	f.addUser("sensor", "append:hq/", "read:hq/")
+	path := f.locateCertificate("hq", "client-sensor")
+	f.runCert("client", "sensor", "--realm", "hq")
+	store := f.connectClient(f.loadCredentials(login.Identity{Certificate: path}), "hq")
+	calls := []func() error{
+		func() error {
+			return extractError(store.ReadStream(t.Context(), api.ReadStreamRequest{Stream: "hq/$realm"}))
+		},
+		func() error { return f.appendEvent(store, "hq/readings") },
+	}
+	for _, call := range calls {
+		f.waitForCode("", call)
+		previous, err := certs.ReadCertificate(path)
+		require.NoError(t, err)
+		f.runCert("client", "sensor", "--realm", "hq")
+		f.waitForCode("", func() error {
+			request := api.RevokeRequest{Realm: "hq", Name: "sensor", Serial: previous.SerialNumber.Text(16)}
+			return extractError(f.NewClient("hq").RevokeCertificates(t.Context(), request))
+		})
+		f.waitForCode("", func() error {
+			err := call()
+			require.NotEqual(t, api.CodeUnauthenticated, api.CodeOf(err), err)
+			return err
+		})
+	}
+}

@@ -53,17 +53,30 @@ func TestBlocksOfALongReplayHaveOnlyGrantedEvents(t *testing.T) {
 	require.Len(t, plan.Logs, 1, "the plan omits the site")
 
 	request := replay.FetchRequest{Log: "hq", First: 1, Last: 40_000, History: first.History, Encodings: []replay.Encoding{replay.EncodingBlocks, replay.EncodingSelection}}
-	group, err := service.FetchGroup(t.Context(), protoconv.ToFetchRequest(request))
+	large, err := service.FetchGroup(t.Context(), protoconv.ToFetchRequest(request))
 	require.NoError(t, err)
-	events, err := protoconv.FromGroup(group).DecodeEvents()
+	// A further range is answered only if it fits whole.
+	batch, further := request, request
+	further.First, further.Last = 1001, 2000
+	batch.Last, batch.Further = 1000, []replay.FetchRequest{further}
+	message, err := service.FetchGroup(t.Context(), protoconv.ToFetchRequest(batch))
 	require.NoError(t, err)
-	require.NotEmpty(t, events)
-	for _, event := range events {
-		requireGranted(event)
+	require.Len(t, message.Further, 1)
+	for _, group := range []*pb.BlockGroup{large, message, message.Further[0]} {
+		events, err := protoconv.FromGroup(group).DecodeEvents()
+		require.NoError(t, err)
+		require.NotEmpty(t, events)
+		for _, event := range events {
+			requireGranted(event)
+		}
 	}
 	for log, prefix := range map[string]string{"hq": "hq/payroll/", "site-01": ""} {
 		request.Log, request.Filter.StreamPrefix = log, prefix
 		_, err = service.FetchGroup(t.Context(), protoconv.ToFetchRequest(request))
+		require.Equal(t, api.CodePermissionDenied, protoconv.FromStatusError(err).Code)
+
+		granted := replay.FetchRequest{Log: "hq", First: 1, Last: 1, History: first.History, Encodings: request.Encodings, Further: []replay.FetchRequest{request}}
+		_, err = service.FetchGroup(t.Context(), protoconv.ToFetchRequest(granted))
 		require.Equal(t, api.CodePermissionDenied, protoconv.FromStatusError(err).Code)
 	}
 }

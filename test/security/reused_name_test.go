@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -41,8 +42,8 @@ func (f credentialFiles) overwriteUsers(users ...auth.User) {
 	require.NoError(f.t, file.Write(f.usersPath))
 }
 
-func (f credentialFiles) issueCertificate() *x509.Certificate {
-	runCommand(f.t, "cert", "client", reusedName, "--realm", "hq", "--dir", f.directory)
+func (f credentialFiles) issueCertificate(flags ...string) *x509.Certificate {
+	runCommand(f.t, append([]string{"cert", "client", reusedName, "--realm", "hq", "--dir", f.directory}, flags...)...)
 	certificate, err := certs.ReadCertificate(f.directory + "/hq/client-" + reusedName + ".crt")
 	require.NoError(f.t, err)
 	return certificate
@@ -86,6 +87,20 @@ func TestCertificatesOfAUserDeletedInAnEditorDoNotAuthenticateALaterOne(t *testi
 		f.overwriteUsers()
 		f.runUserCommand("add", flags...)
 		require.ErrorContains(t, f.authenticateCertificate(earlier), `issued before user "007" was added`)
+	}
+}
+
+func TestBoundCertificateAuthenticatesOnlyItsOwnUser(t *testing.T) {
+	f := newCredentialFiles(t)
+	f.runUserCommand("add")
+	bound := f.issueCertificate("--users-file", f.usersPath)
+	f.runUserCommand("add", "--replace", "--grant", "read")
+	require.NoError(t, f.authenticateCertificate(bound))
+	// The second entry is from a machine whose clock is behind.
+	for _, recreated := range []auth.User{{Name: reusedName}, {Name: reusedName, AdditionTime: time.Unix(1, 0)}} {
+		f.overwriteUsers(recreated)
+		require.ErrorContains(t, f.authenticateCertificate(bound), "belongs to another user")
+		require.NoError(t, f.authenticateCertificate(f.issueCertificate("--users-file", f.usersPath)))
 	}
 }
 

@@ -121,5 +121,7 @@ func TestCopyWithAllEntriesDoesNotWaitForANodeThatHasOnlyAVoteFloor(t *testing.T
 	damaged.CutPower()
 	r.damageEarlierRecord(damaged, marker)
 	restartOnDisk(copied, copied.FS.Copy())
+	simulation.StartNodes(nodes...)
+	r.adoptCopies(copied)
 	r.requireWholeHistory(nodes...)
 }

@@ -13,7 +13,7 @@ import (
 
 func TestFormatVersionWaitsForEveryVoterAndLearner(t *testing.T) {
 	r := newRealmTest(t, *simulation.FirstSeed)
-	r.realm.Config.Formats = format.Range{Min: format.V1, Max: format.V1}
+	r.realm.Config.Formats = format.Range{Min: format.Oldest, Max: format.Oldest}
 	voters := r.bootstrapRealm(3)
 	learner := r.realm.AddNodes(1)[0]
 	learner.Start()
@@ -29,11 +29,11 @@ func TestFormatVersionWaitsForEveryVoterAndLearner(t *testing.T) {
 		voter.Kill()
 		voter.Config.Formats = format.Supported()
 		voter.Start()
-		requireVersion(format.V1)
+		requireVersion(format.Oldest)
 	}
 	learner.Kill()
 	learner.Config.Formats = format.Supported()
-	requireVersion(format.V1)
+	requireVersion(format.Oldest)
 	learner.Start()
 	requireVersion(format.Newest)
 
@@ -42,4 +42,23 @@ func TestFormatVersionWaitsForEveryVoterAndLearner(t *testing.T) {
 	simulation.StartNodes(voters...)
 	requireVersion(format.Newest)
 	r.commit(voters[0])
+}
+
+// No process with only format.V1 can connect, so an absent member need not confirm format.Oldest.
+func TestStoredRealmOfFormat1ReachesTheOldestSupportedFormatWithoutAMember(t *testing.T) {
+	r := newRealmTest(t, *simulation.FirstSeed)
+	r.realm.Config.Formats = format.Range{Min: format.V1, Max: format.V1}
+	voters := r.bootstrapRealm(3)
+	for _, voter := range voters {
+		voter.Kill()
+		voter.Config.Formats = format.Supported()
+	}
+	simulation.StartNodes(voters[:2]...)
+	r.RunFor(20 * time.Second)
+	require.Equal(t, format.Oldest, voters[0].Status().FormatVersion)
+
+	voters[2].Start()
+	r.RunFor(20 * time.Second)
+	require.Equal(t, format.Newest, voters[0].Status().FormatVersion)
+	r.commit(voters[2])
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kolvana/realmlog/internal/base/knownissue"
 	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/consensus/core"
 	"github.com/kolvana/realmlog/internal/consensus/wire"
@@ -118,6 +117,7 @@ func TestRestoredSoleVoterLeadsBesideAStorageNode(t *testing.T) {
 		}
 		r.requireWholeHistory(nodes...)
 		restartOnDisk(voter, voter.FS.Crash(nil).Copy())
+		r.adoptCopies(voter)
 		r.requireWholeHistory(nodes...)
 	})
 }
@@ -208,7 +208,7 @@ func TestOldFoundersWithAnOldConfigurationThatOnlyReceiveProbesElectNoLeader(t *
 }
 
 // The voters have the same disks and messages as old copies of a realm in which the learner has become a voter.
-func TestKnownIssueCopiedVotersWaitForAnAbsentLearner(t *testing.T) {
+func TestAdoptedCopiesDoNotWaitForAnAbsentLearner(t *testing.T) {
 	r := newRealmTest(t, *simulation.FirstSeed)
 	voters := r.bootstrapRealm(3)
 	r.addAbsentLearners(1)
@@ -216,6 +216,6 @@ func TestKnownIssueCopiedVotersWaitForAnAbsentLearner(t *testing.T) {
 	for _, node := range voters {
 		restartOnDisk(node, node.FS.Copy())
 	}
-	r.RunFor(6 * gracePeriod)
-	knownissue.ExpectFailure(t, r.realm.FindLeader() != nil, "a realm whose directories were all copied waits for a learner in its members list")
+	r.adoptCopies(voters[0])
+	r.requireWholeHistory(voters...)
 }

@@ -89,5 +89,6 @@ func TestEmptyReplacementOfAnAbsentNodeLetsCopiesResume(t *testing.T) {
 	}
 	r.requireNoLeader()
 	restartOnDisk(a, vfs.NewMemory())
+	r.adoptCopies(b)
 	r.requireWholeHistory(a, b, c, d, e)
 }

@@ -38,7 +38,11 @@ type randomRun struct {
 }
 
 func runRandomFaults(t *testing.T, seed uint64, fillsDisksDuringRollbacks bool) *randomRun {
-	r := &randomRun{realmTest: newRealmTest(t, seed)}
+	return runRandomFaultsInRealm(newRealmTest(t, seed), fillsDisksDuringRollbacks)
+}
+
+func runRandomFaultsInRealm(test *realmTest, fillsDisksDuringRollbacks bool) *randomRun {
+	r := &randomRun{realmTest: test}
 	r.realm.Config.CheckpointEntries = simulation.DrawItem(r.Scheduler, 8, 40, 1000)
 	r.fetchCount = simulation.DrawItem(r.Scheduler, 30, 1000)
 	r.realm.Network.DrawConditions()

@@ -261,19 +261,6 @@ func TestRestartNeedsNoGracePeriodOrElection(t *testing.T) {
 	r.realm.WaitUntilServing(time.Second, r.realm.Nodes)
 }
 
-func TestRealmResumesAfterAllDirectoriesAreCopied(t *testing.T) {
-	for _, nodeCount := range []int{1, 3, 5} {
-		r := newRealmTest(t, *simulation.FirstSeed)
-		nodes := r.bootstrapRealm(nodeCount)
-		r.commit(nodes[0])
-		for _, node := range nodes {
-			restartOnDisk(node, node.FS.Copy())
-		}
-		r.waitUntilServing(nodes...)
-		require.Len(t, r.history, findMachine(nodes[0]).length)
-	}
-}
-
 func startBootstrap(c *core.Core) *core.Future { return c.Bootstrap(nil) }
 
 func TestConcurrentBootstrapHasOneWinner(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kolvana/realmlog/internal/base/knownissue"
 	"github.com/kolvana/realmlog/internal/consensus/wire"
 	"github.com/kolvana/realmlog/test/simulation"
 )
@@ -47,20 +46,13 @@ func copyAfterMissedRemovals(t *testing.T, removalCount int) (*realmTest, []*sim
 
 func TestCopiesDoNotWaitForARemovedMemberThatOneOfThemMissed(t *testing.T) {
 	r, voters := copyAfterMissedRemovals(t, 1)
+	r.adoptCopies(voters[0])
 	r.requireWholeHistory(voters...)
 }
 
 // A voter that has only a boot epoch of a node cannot tell whether that was removed, or added after the copy.
-func TestKnownIssueCopiesDoNotWaitForRemovedMembersThatMostOfThemMissed(t *testing.T) {
+func TestAdoptedCopiesDoNotWaitForRemovedMembersThatMostOfThemMissed(t *testing.T) {
 	r, voters := copyAfterMissedRemovals(t, 2)
-	r.RunFor(6 * gracePeriod)
-	knownissue.ExpectFailure(t, r.realm.FindLeader() != nil, "a realm whose directories were all copied waits for removed members in its members list")
-	require.Contains(t, voters[0].Status().Detail, "delete it from `members`")
-
-	simulation.CutPower(voters...)
-	for _, node := range voters {
-		node.Config.Members = node.Config.Members[:len(voters)]
-	}
-	simulation.StartNodes(voters...)
+	r.adoptCopies(voters[0])
 	r.requireWholeHistory(voters...)
 }

@@ -54,3 +54,6 @@ func ReportViolation(t *testing.T, scheduler *Scheduler, seed uint64) {
 		scheduler = nil
 	})
 }
+
+// IsTracing returns the value of the flag -simulation.trace.
+func IsTracing() bool { return *isTracing }

@@ -2,19 +2,12 @@ package certs
 
 import (
 	"crypto"
-	"crypto/ecdsa"
-	"crypto/elliptic"
-	"crypto/rand"
-	"crypto/tls"
 	"crypto/x509"
-	"crypto/x509/pkix"
 	"fmt"
 	"math/big"
-	"net"
-	"net/url"
 	"os"
 	"path/filepath"
-	"regexp"
+	"slices"
 	"time"
 )
 
@@ -23,6 +16,7 @@ const (
 	CAFileName          = "ca.crt"
 	RevocationsFileName = "revoked.crl"
 	caKeyFileName       = "ca.key"
+	crossFileName       = "ca-cross.crt"
 	// issuedDirectoryName keeps every certificate, so that Revoke also covers replaced ones.
 	issuedDirectoryName = "issued"
 )
@@ -33,19 +27,20 @@ const (
 	caValidity      = 4 * DefaultValidity
 )
 
-var dnsNamePattern = regexp.MustCompile(`^(\*\.)?[\w-]+(\.[\w-]+)*$`)
-
 // Files are the paths of a certificate and its private key.
 type Files struct {
 	Certificate string `json:"certificate"`
 	Key         string `json:"key"`
 }
 
-// Issuer is a certificate authority (CA) whose files are in one directory.
+// Issuer is a root certificate authority (CA) whose files are in one directory.
 type Issuer struct {
-	directory   string
-	certificate *x509.Certificate
-	key         crypto.Signer
+	directory string
+	// roots and keys are parallel. The first of each signs certificates, and all sign the revocation list.
+	roots Roots
+	keys  []crypto.Signer
+	// crossChain is empty, except during a rotation. It then has the first root, signed by the second.
+	crossChain []*x509.Certificate
 }
 
 func locateCAFiles(directory string) Files {
@@ -63,62 +58,78 @@ func CreateIssuer(directory string) (*Issuer, error) {
 	if err := os.MkdirAll(filepath.Join(directory, issuedDirectoryName), 0o755); err != nil {
 		return nil, err
 	}
-	issuer := &Issuer{directory: directory}
-	certificate, key, err := issuer.signNewKey(&x509.Certificate{
-		Subject:  pkix.Name{CommonName: "realmlog CA"},
-		KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageCRLSign,
-		IsCA:     true, BasicConstraintsValid: true, MaxPathLenZero: true,
-	}, caValidity)
+	root, key, err := createRoot("realmlog CA")
 	if err != nil {
 		return nil, err
 	}
-	issuer.certificate, issuer.key = certificate, key
+	issuer := &Issuer{directory: directory, roots: Roots{root}, keys: []crypto.Signer{key}}
 	if err := issuer.writeRevocations(big.NewInt(1), nil); err != nil {
 		return nil, err
 	}
-	return issuer, writeKeyPair(files, certificate.Raw, key)
+	return issuer, writeKeyPair(files, issuer.roots, key)
 }
 
 // OpenIssuer loads the CA in directory.
 func OpenIssuer(directory string) (*Issuer, error) {
-	files := locateCAFiles(directory)
-	pair, err := tls.LoadX509KeyPair(files.Certificate, files.Key)
-	if err != nil {
+	issuer := &Issuer{directory: directory}
+	if err := issuer.load(); err != nil {
 		return nil, fmt.Errorf("load the CA (`realmlog cert ca` creates one): %w", err)
 	}
-	return &Issuer{directory: directory, certificate: pair.Leaf, key: pair.PrivateKey.(crypto.Signer)}, nil
+	return issuer, nil
 }
+
+// load ignores a key without a root, which an interrupted rotation leaves.
+func (i *Issuer) load() (err error) {
+	files := locateCAFiles(i.directory)
+	if i.roots, err = ReadRoots(files.Certificate); err != nil {
+		return err
+	}
+	content, err := os.ReadFile(files.Key)
+	if err != nil {
+		return err
+	}
+	keys, err := ParseKeys(content)
+	if err != nil {
+		return fmt.Errorf("%s: %w", files.Key, err)
+	}
+	for _, root := range i.roots {
+		index := slices.IndexFunc(keys, func(key crypto.Signer) bool { return MatchesKey(root, key) })
+		if index < 0 {
+			return fmt.Errorf("%s lacks the key of %q in %s", files.Key, root.Subject.CommonName, files.Certificate)
+		}
+		i.keys = append(i.keys, keys[index])
+	}
+	if i.IsRotating() {
+		i.crossChain, err = ReadRoots(filepath.Join(i.directory, crossFileName))
+	}
+	return err
+}
+
+// Roots returns the content of the CA's certificate file.
+func (i *Issuer) Roots() Roots { return i.roots }
 
 // Issue writes a new key and certificate for subject, and replaces earlier files.
 // The parameter hosts lists the DNS names and IP addresses at which clients reach a node.
 func (i *Issuer) Issue(subject Subject, hosts []string, validity time.Duration) (Files, error) {
-	if err := subject.validate(); err != nil {
-		return Files{}, err
-	}
-	template := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: subject.Name, OrganizationalUnit: []string{subject.Realm}},
-		URIs:        []*url.URL{subject.formatURI(i.selectIssueTime(subject))},
-		KeyUsage:    x509.KeyUsageDigitalSignature,
-		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
-	}
-	if subject.Kind == KindNode {
-		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
-	}
-	for _, host := range hosts {
-		if address := net.ParseIP(host); address != nil {
-			template.IPAddresses = append(template.IPAddresses, address)
-		} else if dnsNamePattern.MatchString(host) {
-			template.DNSNames = append(template.DNSNames, host)
-		} else {
-			return Files{}, fmt.Errorf("host %q must be a DNS name or an IP address, without a port", host)
-		}
-	}
-	certificate, key, err := i.signNewKey(template, validity)
+	return i.issueCertificate(subject, "", hosts, validity)
+}
+
+// IssueForUser is Issue for a client certificate that authenticates only the user with userID, unless that is empty.
+func (i *Issuer) IssueForUser(subject Subject, userID string, validity time.Duration) (Files, error) {
+	return i.issueCertificate(subject, userID, nil, validity)
+}
+
+func (i *Issuer) issueCertificate(subject Subject, userID string, hosts []string, validity time.Duration) (Files, error) {
+	key, err := GenerateKey()
 	if err != nil {
 		return Files{}, err
 	}
-	recordPath := filepath.Join(i.directory, issuedDirectoryName, formatSerial(certificate.SerialNumber)+".crt")
-	if err := writePEM(recordPath, certificateBlock, certificate.Raw); err != nil {
+	template, err := Leaf{Subject: subject, Hosts: hosts, UserID: userID, IssueTime: i.selectIssueTime(subject)}.newTemplate()
+	if err != nil {
+		return Files{}, err
+	}
+	chain, err := i.signAndRecord(template, key.Public(), validity)
+	if err != nil {
 		return Files{}, err
 	}
 	stem := filepath.Join(i.directory, subject.Realm, string(subject.Kind)+"-"+subject.Name)
@@ -126,35 +137,26 @@ func (i *Issuer) Issue(subject Subject, hosts []string, validity time.Duration) 
 		return Files{}, err
 	}
 	files := Files{Certificate: stem + ".crt", Key: stem + ".key"}
-	return files, writeKeyPair(files, certificate.Raw, key)
+	return files, writeKeyPair(files, chain, key)
+}
+
+// signAndRecord returns the certificate, followed by crossChain.
+func (i *Issuer) signAndRecord(template *x509.Certificate, publicKey crypto.PublicKey, validity time.Duration) ([]*x509.Certificate, error) {
+	template.NotAfter = time.Now().Add(validity)
+	certificate, err := signCertificate(template, publicKey, i.roots[0], i.keys[0])
+	if err != nil {
+		return nil, err
+	}
+	recordPath := filepath.Join(i.directory, issuedDirectoryName, formatSerial(certificate.SerialNumber)+".crt")
+	return append([]*x509.Certificate{certificate}, i.crossChain...), WritePublicFile(recordPath, EncodeCertificates(certificate))
 }
 
 // selectIssueTime keeps a clock that was set back from issuing a certificate that a name revocation covers.
 func (i *Issuer) selectIssueTime(subject Subject) time.Time {
 	// An unreadable list does not prevent a renewal. List and Revoke report it.
-	revocations, _ := ReadRevocations(i.revocationsPath(), i.certificate)
+	revocations, _ := ReadRevocations(i.revocationsPath(), i.roots...)
 	if revokedAt := revocations.findRevocationTime(subject); !time.Now().After(revokedAt) {
 		return revokedAt.Add(time.Nanosecond)
 	}
 	return time.Now()
-}
-
-// signNewKey generates a key and its certificate, self-signed if the issuer has no key yet.
-func (i *Issuer) signNewKey(template *x509.Certificate, validity time.Duration) (*x509.Certificate, crypto.Signer, error) {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	if err != nil {
-		return nil, nil, err
-	}
-	// A board without a clock battery boots in 1970 and cannot set its clock while its site is cut off.
-	template.NotBefore, template.NotAfter = time.Unix(0, 0), time.Now().Add(validity)
-	parent, signer := i.certificate, i.key
-	if signer == nil {
-		parent, signer = template, key
-	}
-	der, err := x509.CreateCertificate(rand.Reader, template, parent, key.Public(), signer)
-	if err != nil {
-		return nil, nil, err
-	}
-	certificate, err := x509.ParseCertificate(der)
-	return certificate, key, err
 }

@@ -6,8 +6,7 @@ import (
 	"encoding/pem"
 	"fmt"
 	"os"
-
-	"github.com/kolvana/realmlog/internal/base/vfs"
+	"strings"
 )
 
 const (
@@ -16,51 +15,96 @@ const (
 	keyBlock         = "PRIVATE KEY"
 )
 
-// writePEM replaces path atomically. Only the owner can read a private key.
-func writePEM(path, blockType string, der []byte) error {
-	err := vfs.WriteFileAtomic(new(vfs.OS), path, pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: der}))
-	if err != nil || blockType == keyBlock {
+// WritePublicFile replaces path atomically with content that every user may read.
+func WritePublicFile(path string, content []byte) error {
+	if err := writeFileAtomic(path, content); err != nil {
 		return err
 	}
 	return os.Chmod(path, 0o644)
 }
 
-func writeKeyPair(files Files, certificateDER []byte, key crypto.Signer) error {
-	keyDER, err := x509.MarshalPKCS8PrivateKey(key)
+// WriteKeys replaces path atomically. Only its owner can read it.
+func WriteKeys(path string, keys ...crypto.Signer) error {
+	content, err := EncodeKeys(keys...)
 	if err != nil {
 		return err
 	}
-	if err := writePEM(files.Key, keyBlock, keyDER); err != nil {
-		return err
-	}
-	return writePEM(files.Certificate, certificateBlock, certificateDER)
+	return writeFileAtomic(path, content)
 }
 
-// readPEM parses every block of blockType in the file at path. It returns at least one value, or an error.
-func readPEM[T any](path, blockType string, parse func([]byte) (*T, error)) (values []*T, err error) {
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
+// EncodeKeys returns keys in the format of ParseKeys.
+func EncodeKeys(keys ...crypto.Signer) (content []byte, err error) {
+	for _, key := range keys {
+		der, err := x509.MarshalPKCS8PrivateKey(key)
+		if err != nil {
+			return nil, err
+		}
+		content = append(content, pem.EncodeToMemory(&pem.Block{Type: keyBlock, Bytes: der})...)
 	}
+	return content, nil
+}
+
+// ParseKeys parses all PEM private keys in content. It returns at least one, or an error.
+func ParseKeys(content []byte) ([]crypto.Signer, error) {
+	return parsePEM(content, keyBlock, parseKey)
+}
+
+// parseKey accepts the encodings that crypto/tls does, because another tool may have created the CA.
+func parseKey(der []byte) (crypto.Signer, error) {
+	if key, err := x509.ParseECPrivateKey(der); err == nil {
+		return key, nil
+	}
+	if key, err := x509.ParsePKCS1PrivateKey(der); err == nil {
+		return key, nil
+	}
+	key, err := x509.ParsePKCS8PrivateKey(der)
+	if signer, isSigner := key.(crypto.Signer); isSigner || err != nil {
+		return signer, err
+	}
+	return nil, fmt.Errorf("a key of type %T cannot sign", key)
+}
+
+func writeKeyPair(files Files, chain []*x509.Certificate, key crypto.Signer) error {
+	if err := WriteKeys(files.Key, key); err != nil {
+		return err
+	}
+	return WritePublicFile(files.Certificate, EncodeCertificates(chain...))
+}
+
+// parsePEM parses every block of content whose type ends with blockType. It returns at least one value, or an error.
+func parsePEM[T any](content []byte, blockType string, parse func([]byte) (T, error)) (values []T, err error) {
 	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
-		if block.Type != blockType {
+		if !strings.HasSuffix(block.Type, blockType) {
 			continue
 		}
 		value, err := parse(block.Bytes)
 		if err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
+			return nil, err
 		}
 		values = append(values, value)
 	}
 	if len(values) == 0 {
-		return nil, fmt.Errorf("%s has no PEM block of type %s", path, blockType)
+		return nil, fmt.Errorf("there is no PEM block of type %s", blockType)
 	}
 	return values, nil
 }
 
+// ParseCertificates parses all PEM certificates in content. It returns at least one, or an error.
+func ParseCertificates(content []byte) ([]*x509.Certificate, error) {
+	return parsePEM(content, certificateBlock, x509.ParseCertificate)
+}
+
+// EncodeCertificates returns certificates in the format of ParseCertificates.
+func EncodeCertificates(certificates ...*x509.Certificate) (content []byte) {
+	for _, certificate := range certificates {
+		content = append(content, pem.EncodeToMemory(&pem.Block{Type: certificateBlock, Bytes: certificate.Raw})...)
+	}
+	return content
+}
+
 // ReadCertificate reads the first certificate of a PEM file.
 func ReadCertificate(path string) (*x509.Certificate, error) {
-	certificates, err := readPEM(path, certificateBlock, x509.ParseCertificate)
+	certificates, err := ReadRoots(path)
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package certs
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/rand"
 	"crypto/x509"
@@ -9,8 +10,6 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
-
-	"github.com/kolvana/realmlog/internal/base/vfs"
 )
 
 // Record describes an issued certificate.
@@ -20,14 +19,15 @@ type Record struct {
 	Expires time.Time `json:"expires"`
 	Revoked bool      `json:"revoked"`
 
-	serialNumber *big.Int
+	serialNumber   *big.Int
+	hasCurrentRoot bool
 }
 
 func (i *Issuer) revocationsPath() string { return filepath.Join(i.directory, RevocationsFileName) }
 
 // List returns all issued certificates, ordered by realm, kind, name and expiry.
 func (i *Issuer) List() ([]Record, error) {
-	revocations, err := ReadRevocations(i.revocationsPath(), i.certificate)
+	revocations, err := ReadRevocations(i.revocationsPath(), i.roots...)
 	if err != nil {
 		return nil, err
 	}
@@ -52,6 +52,7 @@ func (i *Issuer) List() ([]Record, error) {
 		records = append(records, Record{
 			Subject: subject, Serial: formatSerial(serialNumber), Expires: certificate.NotAfter,
 			Revoked: revocations.CheckCertificate(certificate) != nil, serialNumber: serialNumber,
+			hasCurrentRoot: bytes.Equal(certificate.RawIssuer, i.roots[0].RawSubject),
 		})
 	}
 	slices.SortFunc(records, func(a, b Record) int {
@@ -64,12 +65,17 @@ func (i *Issuer) List() ([]Record, error) {
 // It also revokes all certificates issued so far for names, each of which is REALM or REALM/NAME.
 func (i *Issuer) Revoke(records []Record, names ...string) error {
 	// Without the lock, one of two concurrent calls would overwrite the other's entries.
-	lock, err := new(vfs.OS).Lock(i.revocationsPath() + ".lock")
+	lock, err := lockFile(i.revocationsPath() + ".lock")
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	revocations, err := ReadRevocations(i.revocationsPath(), i.certificate)
+	return i.addRevocations(records, names)
+}
+
+// addRevocations requires the lock of the list.
+func (i *Issuer) addRevocations(records []Record, names []string) error {
+	revocations, err := ReadRevocations(i.revocationsPath(), i.roots...)
 	if err != nil {
 		return err
 	}
@@ -93,11 +99,15 @@ func (i *Issuer) Revoke(records []Record, names ...string) error {
 }
 
 func (i *Issuer) writeRevocations(number *big.Int, entries []x509.RevocationListEntry) error {
-	// The list lasts as long as the CA, because a site that is cut off cannot fetch a newer one.
-	template := &x509.RevocationList{Number: number, ThisUpdate: time.Now(), NextUpdate: i.certificate.NotAfter, RevokedCertificateEntries: entries}
-	der, err := x509.CreateRevocationList(rand.Reader, template, i.certificate, i.key)
-	if err != nil {
-		return err
+	var content []byte
+	for index, root := range i.roots {
+		// The list lasts as long as the CA, because a site that is cut off cannot fetch a newer one.
+		template := &x509.RevocationList{Number: number, ThisUpdate: time.Now(), NextUpdate: root.NotAfter, RevokedCertificateEntries: entries}
+		der, err := x509.CreateRevocationList(rand.Reader, template, root, i.keys[index])
+		if err != nil {
+			return err
+		}
+		content = append(content, Revocations{{Raw: der}}.Encode()...)
 	}
-	return writePEM(i.revocationsPath(), revocationBlock, der)
+	return WritePublicFile(i.revocationsPath(), content)
 }

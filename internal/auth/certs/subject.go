@@ -20,12 +20,16 @@ type Kind string
 const (
 	KindNode   Kind = "node"
 	KindClient Kind = "client"
+	// KindIssuer is that of an Intermediate. It authenticates no connection.
+	KindIssuer Kind = "issuer"
 )
 
 const (
 	uriScheme = "realmlog"
 	// issueTimeParameter is in the query of the URI, because NotBefore is always 1970.
 	issueTimeParameter = "issued"
+	userIDParameter    = "user"
+	grantParameter     = "grant"
 )
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.@-]{0,126}$`)
@@ -47,8 +51,8 @@ func ValidateName(name string) error {
 }
 
 func (s Subject) validate() error {
-	if s.Kind != KindNode && s.Kind != KindClient {
-		return fmt.Errorf("certificate kind %q is neither %s nor %s", s.Kind, KindNode, KindClient)
+	if s.Kind != KindNode && s.Kind != KindClient && s.Kind != KindIssuer {
+		return fmt.Errorf("certificate kind %q is not %s, %s or %s", s.Kind, KindNode, KindClient, KindIssuer)
 	}
 	if err := api.ValidateRealm(s.Realm); err != nil {
 		return err
@@ -56,8 +60,11 @@ func (s Subject) validate() error {
 	return ValidateName(s.Name)
 }
 
-func (s Subject) formatURI(issueTime time.Time) *url.URL {
-	query := url.Values{issueTimeParameter: {strconv.FormatInt(issueTime.UnixNano(), 10)}}
+func (s Subject) formatURI(issueTime time.Time, userID string, grants []string) *url.URL {
+	query := url.Values{issueTimeParameter: {strconv.FormatInt(issueTime.UnixNano(), 10)}, grantParameter: grants}
+	if userID != "" {
+		query.Set(userIDParameter, userID)
+	}
 	return &url.URL{Scheme: uriScheme, Host: s.Realm, Path: "/" + string(s.Kind) + "/" + s.Name, RawQuery: query.Encode()}
 }
 
@@ -75,11 +82,25 @@ func ParseSubject(certificate *x509.Certificate) (Subject, error) {
 
 // ParseIssueTime returns when certificate was issued, or the start of 1970 if it does not say.
 func ParseIssueTime(certificate *x509.Certificate) time.Time {
-	var nanoseconds int64
+	nanoseconds, _ := strconv.ParseInt(readParameters(certificate).Get(issueTimeParameter), 10, 64)
+	return time.Unix(0, nanoseconds)
+}
+
+// ParseUserID returns the user to which Issuer.IssueForUser has bound certificate, or "".
+func ParseUserID(certificate *x509.Certificate) string {
+	return readParameters(certificate).Get(userIDParameter)
+}
+
+// ParseGrants returns the grants of an enrolled worker or of its jobs. Other certificates have none.
+func ParseGrants(certificate *x509.Certificate) []string {
+	return readParameters(certificate)[grantParameter]
+}
+
+func readParameters(certificate *x509.Certificate) url.Values {
 	for _, uri := range certificate.URIs {
 		if uri.Scheme == uriScheme {
-			nanoseconds, _ = strconv.ParseInt(uri.Query().Get(issueTimeParameter), 10, 64)
+			return uri.Query()
 		}
 	}
-	return time.Unix(0, nanoseconds)
+	return nil
 }

@@ -4,26 +4,25 @@ package login
 import (
 	"cmp"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
 	"unicode"
 
 	textencoding "golang.org/x/text/encoding/unicode"
 
 	"github.com/kolvana/realmlog/client"
-	"github.com/kolvana/realmlog/internal/auth/certs"
 )
 
 // Identity says how a client authenticates: with a certificate, a token, or a user name and password.
 type Identity struct {
 	// Key defaults to the path Certificate with the extension .key.
-	Certificate, Key             string
+	Certificate, Key string
+	// KeyPEM takes the place of the file Key.
+	KeyPEM                       string
 	Token, TokenFile             string
 	User, Password, PasswordFile string
 }
@@ -95,53 +94,12 @@ func Load(settings Settings) (loaded Credentials, err error) {
 	if loaded.password, err = resolveSecret(settings.Password, settings.PasswordFile); err != nil {
 		return loaded, err
 	}
-	loaded.tlsConfig, err = loadTLSConfig(settings)
+	files := client.TLSFiles{CA: settings.CA, Certificate: settings.Certificate, KeyPEM: settings.KeyPEM}
+	if files.Certificate != "" {
+		files.Key = settings.ResolveKey()
+	}
+	loaded.tlsConfig, err = client.LoadTLS(files)
 	return loaded, err
-}
-
-func loadTLSConfig(settings Settings) (*tls.Config, error) {
-	ca, err := certs.ReadCertificate(settings.CA)
-	if err != nil {
-		return nil, err
-	}
-	config := &tls.Config{RootCAs: x509.NewCertPool()}
-	config.RootCAs.AddCert(ca)
-	if config.VerifyConnection, err = newRevocationCheck(certs.LocateRevocations(settings.CA), ca); err != nil || settings.Certificate == "" {
-		return config, err
-	}
-	// Each handshake reads the files, so a renewed certificate needs no restart.
-	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-		pair, err := tls.LoadX509KeyPair(settings.Certificate, settings.ResolveKey())
-		if err != nil {
-			return nil, fmt.Errorf("load %s and %s: %w", settings.Certificate, settings.ResolveKey(), err)
-		}
-		return &pair, nil
-	}
-	_, err = config.GetClientCertificate(nil)
-	return config, err
-}
-
-// newRevocationCheck returns a tls.Config.VerifyConnection that reads the list at path in each handshake.
-// An older list undoes no revocation that it has read.
-func newRevocationCheck(path string, ca *x509.Certificate) (func(tls.ConnectionState) error, error) {
-	applied, err := certs.ReadRevocations(path, ca)
-	if err != nil {
-		return nil, fmt.Errorf("the CA's %s must be in the directory of its certificate: %w", certs.RevocationsFileName, err)
-	}
-	var mutex sync.Mutex
-	return func(state tls.ConnectionState) error {
-		revocations, err := certs.ReadRevocations(path, ca)
-		if err == nil {
-			mutex.Lock()
-			applied = revocations.Merge(applied)
-			err = applied.CheckCertificate(state.PeerCertificates[0])
-			mutex.Unlock()
-		}
-		if err != nil {
-			return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
-		}
-		return nil
-	}, nil
 }
 
 func resolveSecret(value, path string) (string, error) {

@@ -40,6 +40,7 @@ func TestAmbiguousOrIncompleteIdentityIsRefused(t *testing.T) {
 }
 
 func TestTokenIsNotSentToARevokedNode(t *testing.T) {
+	t.Setenv("STATE_DIRECTORY", t.TempDir())
 	directory := t.TempDir()
 	issuer, err := certs.CreateIssuer(directory)
 	require.NoError(t, err)
@@ -72,6 +73,9 @@ func TestTokenIsNotSentToARevokedNode(t *testing.T) {
 	require.ErrorContains(t, sendRequest(), "is revoked")
 	require.NoError(t, os.WriteFile(certs.LocateRevocations(settings.CA), olderList, 0o600))
 	require.ErrorContains(t, sendRequest(), "is revoked")
+	credentials, err = Load(settings)
+	require.NoError(t, err)
+	require.ErrorContains(t, sendRequest(), "is revoked", "a later process")
 	require.EqualValues(t, 1, requestCount.Load())
 
 	require.NoError(t, os.Remove(filepath.Join(directory, certs.RevocationsFileName)))

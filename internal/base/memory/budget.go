@@ -91,6 +91,9 @@ type Budget [useCount]int64
 // ComputeBudget returns the Budget of this process.
 func ComputeBudget(hasArchive bool) Budget { return DivideMemory(readBaseHeapLimit(), hasArchive) }
 
+// ComputeLinkBytes returns the limit of the packing models of this process, which is a sixteenth of its memory beside the Budget.
+func ComputeLinkBytes() int64 { return readBaseHeapLimit() / 8 }
+
 // DivideMemory returns the Budget of a node whose memory is twice heapBytes.
 func DivideMemory(heapBytes int64, hasArchive bool) (budget Budget) {
 	scale := float64(max(heapBytes, MinHeapBytes)) / referenceHeapBytes

@@ -4,6 +4,7 @@ package memory
 import (
 	"cmp"
 	"log/slog"
+	"math/bits"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -16,10 +17,20 @@ import (
 // heapLimitRatio leaves the rest to the index filters, which are outside the Go heap, and to the page cache.
 const heapLimitRatio = 0.5
 
-// ReadAvailableHeapBytes returns half of the memory of the cgroup, or else of the machine.
+// max32BitMemoryBytes is the address space on which a 32-bit process can count.
+const max32BitMemoryBytes = 2 << 30
+
+// ReadAvailableHeapBytes returns half of the memory of the cgroup, or else of the machine, as far as the process can address it.
 func ReadAvailableHeapBytes() (uint64, error) {
 	totalBytes, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
-	return uint64(float64(totalBytes) * heapLimitRatio), err
+	return computeAvailableHeapBytes(totalBytes, bits.UintSize), err
+}
+
+func computeAvailableHeapBytes(totalBytes uint64, addressBits int) uint64 {
+	if addressBits == 32 {
+		totalBytes = min(totalBytes, max32BitMemoryBytes)
+	}
+	return uint64(float64(totalBytes) * heapLimitRatio)
 }
 
 // SetHeapLimit makes the garbage collector keep the Go heap below

@@ -39,3 +39,8 @@ func TestHeapLimitFollowsTheLiveHeap(t *testing.T) {
 	runtime.KeepAlive(live)
 	waitForLimit(baseLimit)
 }
+
+func TestHeapLimitFitsA32BitAddressSpace(t *testing.T) {
+	require.EqualValues(t, 1<<30, computeAvailableHeapBytes(128<<30, 32))
+	require.EqualValues(t, uint64(64<<30), computeAvailableHeapBytes(128<<30, 64))
+}

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -19,18 +20,27 @@ import (
 const (
 	maxCachedBytes = 512 << 20
 	burstTime      = 30 * time.Second
+	// deepWritebackUnits cover 4 ms at 1 GB/s. See journal/stragglers.md.
+	deepWritebackUnits = 16
 )
 
 // SerializeWriteback returns a view of filesystem for bulk data. All files of all
-// such views together have one unit of writeback at the disk at a time, and the
-// writer of the next unit waits for it.
-// A sync of the WAL then queues behind one unit, however many
+// such views together have one unit of writeback at the disk at a time, or more after
+// SetDeepWriteback, and the writer of the next unit waits.
+// A sync of the WAL then queues behind those units, however many
 // mirrors grow. Any filesystem other than OS is returned unchanged.
 func SerializeWriteback(filesystem FS) FS {
 	if system, isOS := filesystem.(*OS); isOS {
 		return serialFS{system}
 	}
 	return filesystem
+}
+
+// SetDeepWriteback lets SerializeWriteback keep deepWritebackUnits at the disk. That is for a node whose WAL no commit waits for.
+func SetDeepWriteback(filesystem FS, isDeep bool) {
+	if system, isOS := filesystem.(*OS); isOS {
+		system.writeback.isDeep.Store(isDeep)
+	}
 }
 
 type serialFS struct{ *OS }
@@ -44,9 +54,10 @@ func (s serialFS) Open(path string) (File, error) { return s.openFile(path, 0, &
 // serialWriteback keeps the failures of its writebacks. Linux reports one to the
 // call that waits for it, and then no longer to an fsync on a new descriptor.
 type serialWriteback struct {
+	isDeep atomic.Bool
 	// diskMutex guards units and cachedBytes, and is held while waiting for a writeback.
 	diskMutex sync.Mutex
-	// units are the most recent ones, of cachedBytes in all. Only the last may still be at the disk.
+	// units are the most recent ones, of cachedBytes in all. Only the last few may still be at the disk.
 	units       []writebackUnit
 	cachedBytes int64
 
@@ -71,11 +82,15 @@ func (u writebackUnit) useDescriptor(use func(descriptor int)) {
 	}
 }
 
-// startUnit calls startWriteback once the previous unit is on the disk.
+// startUnit calls startWriteback once the disk has room for another unit.
 func (w *serialWriteback) startUnit(unit writebackUnit, startWriteback func() error) error {
+	depth := 1
+	if w.isDeep.Load() {
+		depth = deepWritebackUnits
+	}
 	w.diskMutex.Lock()
-	if len(w.units) > 0 {
-		previous := w.units[len(w.units)-1]
+	if len(w.units) >= depth {
+		previous := w.units[len(w.units)-depth]
 		previous.useDescriptor(func(descriptor int) {
 			w.recordOutcome(previous.path, func() error {
 				return unix.SyncFileRange(descriptor, previous.start, previous.end-previous.start, unix.SYNC_FILE_RANGE_WAIT_BEFORE)

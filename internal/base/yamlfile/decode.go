@@ -15,7 +15,7 @@ import (
 // Decode decodes the root node of a document into target, whose fields need
 // yaml tags. An unknown key or a value of the wrong kind is an error with its line.
 func Decode(root *yaml.Node, target any) error {
-	if err := make(shapeChecker).checkNode(root, reflect.TypeOf(target), "the file"); err != nil {
+	if err := make(shapeChecker).checkNode(root, reflect.TypeOf(target), rootSubject); err != nil {
 		return err
 	}
 	return root.Decode(target)
@@ -44,6 +44,8 @@ func (c shapeChecker) checkNode(node *yaml.Node, expected reflect.Type, subject 
 		return checkScalar(node, expected, subject)
 	}
 	switch expected.Kind() {
+	case reflect.Interface:
+		return nil
 	case reflect.Pointer:
 		return c.checkNode(node, expected.Elem(), subject)
 	case reflect.Slice:
@@ -63,7 +65,7 @@ func (c shapeChecker) checkSequence(node *yaml.Node, element reflect.Type, subje
 		if child.ShortTag() == "!!null" {
 			return fmt.Errorf("line %d: %s has a null item; quote or remove it", child.Line, subject)
 		}
-		if err := c.checkNode(child, element, "an item of "+subject); err != nil {
+		if err := c.checkNode(child, element, itemPrefix+subject); err != nil {
 			return err
 		}
 	}
@@ -85,11 +87,24 @@ func (c shapeChecker) checkMapping(node *yaml.Node, expected reflect.Type, subje
 		if expected.Kind() == reflect.Map && pair[1].Tag == "!!null" && pair[1].Value != "" {
 			return fmt.Errorf("line %d: %s has the null value %.100q; quote or remove it", pair[1].Line, subject, pair[1].Value)
 		}
-		if err := c.checkNode(pair[1], valueType, pair[0].Value); err != nil {
+		if err := c.checkNode(pair[1], valueType, formatKeyPath(subject, pair[0].Value)); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+const (
+	rootSubject = "the file"
+	itemPrefix  = "an item of "
+)
+
+// formatKeyPath returns a name such as "retention.max_bytes". It starts at the root or at an item of a list.
+func formatKeyPath(parent, key string) string {
+	if parent == rootSubject || strings.HasPrefix(parent, itemPrefix) {
+		return key
+	}
+	return parent + "." + key
 }
 
 func findValueType(key, value *yaml.Node, parent reflect.Type) (reflect.Type, error) {
@@ -121,11 +136,19 @@ func checkScalar(node *yaml.Node, expected reflect.Type, subject string) error {
 	if node.Kind != yaml.ScalarNode {
 		return fmt.Errorf("line %d: %s must be a single value; quote a text that starts with { or [", node.Line, subject)
 	}
-	if expected.Kind() == reflect.Int && node.Tag != "!!int" {
-		return fmt.Errorf("line %d: %s: %.100q must be an unquoted integer", node.Line, subject, node.Value)
+	isInteger := (reflect.Zero(expected).CanInt() || reflect.Zero(expected).CanUint()) && expected != reflect.TypeFor[time.Duration]() &&
+		!reflect.PointerTo(expected).Implements(reflect.TypeFor[encoding.TextUnmarshaler]())
+	if isInteger && node.Tag != "!!int" {
+		return fmt.Errorf("line %d: %s: %.100q must be an unquoted integer, without a unit or separators", node.Line, subject, node.Value)
 	}
-	if (expected.Kind() == reflect.Int || expected.Kind() == reflect.Float64) && octalPattern.MatchString(node.Value) {
+	if (isInteger || expected.Kind() == reflect.Float64) && octalPattern.MatchString(node.Value) {
 		return fmt.Errorf("line %d: %s: %.100q must have no leading zero, which means octal in YAML", node.Line, subject, node.Value)
+	}
+	if expected.Kind() == reflect.Bool && node.Decode(new(bool)) != nil {
+		return fmt.Errorf("line %d: %s: %.100q must be true or false, without quotes", node.Line, subject, node.Value)
+	}
+	if expected.Kind() == reflect.Float64 && node.Decode(new(float64)) != nil {
+		return fmt.Errorf("line %d: %s: %.100q must be an unquoted number, such as 0.5", node.Line, subject, node.Value)
 	}
 	if expected == reflect.TypeFor[time.Duration]() && node.Decode(new(time.Duration)) != nil {
 		return fmt.Errorf("line %d: %s: %.100q must be a duration with a unit, such as 30s", node.Line, subject, node.Value)

@@ -11,12 +11,16 @@ import (
 )
 
 type settings struct {
-	Count    int               `yaml:"count"`
-	Rate     float64           `yaml:"rate,omitempty"`
-	Timeout  time.Duration     `yaml:"timeout"`
-	Hosts    []netip.Addr      `yaml:"hosts"`
-	Labels   map[string]string `yaml:"labels"`
-	Internal bool              `yaml:"-"`
+	Count   int               `yaml:"count"`
+	Rate    float64           `yaml:"rate,omitempty"`
+	Timeout time.Duration     `yaml:"timeout"`
+	Hosts   []netip.Addr      `yaml:"hosts"`
+	Labels  map[string]string `yaml:"labels"`
+	Limits  struct {
+		Bytes  int64 `yaml:"bytes"`
+		IsHard bool  `yaml:"hard"`
+	} `yaml:"limits"`
+	Internal bool `yaml:"-"`
 }
 
 func readText(t *testing.T, text string) (decoded settings, err error) {
@@ -38,6 +42,14 @@ func TestReadErrorNamesTheLineAndTheCause(t *testing.T) {
 	for line, expected := range map[string]string{
 		"limit: 1":                `:2: unknown key "limit"; the keys are count, rate, timeout, hosts, labels`,
 		"'-': true":               `:2: unknown key "-"`,
+		"limits: {bytes: '15'}":   `:2: limits.bytes: "15" must be an unquoted integer`,
+		"limits: {bytes: 1.5}":    `:2: limits.bytes: "1.5" must be an unquoted integer`,
+		"limits: {bytes: 010}":    `:2: limits.bytes: "010" must have no leading zero`,
+		"limits: {hard: 1}":       `:2: limits.hard: "1" must be true or false`,
+		"rate: 0,5":               `:2: rate: "0,5" must be an unquoted number`,
+		"count:\u00a01\nrate: 1":  `:2: YAML reads the no-break space`,
+		"labels:\n\u00a0 a: b":    `:3: YAML reads the no-break space`,
+		"labels: {a: \u00a0b}":    `:2: YAML reads the no-break space`,
 		"count: 010":              `:2: count: "010" must have no leading zero`,
 		"rate: 010":               `:2: rate: "010" must have no leading zero`,
 		"timeout: 30":             `:2: timeout: "30" must be a duration with a unit`,

@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -63,14 +64,21 @@ func (l *Ledger) ListMergedDigests() MergedDigests {
 	return digests
 }
 
-// MergedChecker checks the order of a merged replay from its start, and computes the digest of the mirrored
+// MergedChecker checks the order of a merged replay, or of that of one origin, and computes the digest of the mirrored
 // sensor events. It needs no ledger and no memory per stream, so it runs on any machine and keeps up with the client.
 type MergedChecker struct {
 	// Request continues after the last checked page. Its only filter may be StreamPrefix.
-	Request    api.ReadEventsRequest
+	Request api.ReadEventsRequest
+	// Until, unless it is 0, is the cursor at which ReadPages ends.
+	Until api.Cursor
+	// ObserveEvents, unless it is nil, receives the events of each checked page.
+	ObserveEvents func([]api.Event)
+
 	localRealm string
-	cursor     api.Cursor
-	origins    map[string]*originChecker
+	// isResumed is true if the replay does not begin with the first event of each origin.
+	isResumed bool
+	cursor    api.Cursor
+	origins   map[string]*originChecker
 }
 
 type originChecker struct {
@@ -81,12 +89,16 @@ type originChecker struct {
 
 // NewMergedChecker returns a checker for request at localRealm.
 func NewMergedChecker(localRealm string, request api.ReadEventsRequest) *MergedChecker {
-	return &MergedChecker{Request: request, localRealm: localRealm, origins: map[string]*originChecker{}}
+	return &MergedChecker{Request: request, localRealm: localRealm, isResumed: request.After > 0, cursor: request.After, origins: map[string]*originChecker{}}
 }
 
 // ReadPages checks the pages of c.Request. Unless it is nil, reportPage receives the cursor of each.
 func (c *MergedChecker) ReadPages(ctx context.Context, store api.Store, reportPage func(api.Cursor)) error {
 	for page, err := range api.ReplayPages(ctx, store, c.Request) {
+		isLastPage := c.Until > 0 && page.Cursor >= c.Until
+		if isLastPage {
+			page.Events = slices.DeleteFunc(page.Events, func(event api.Event) bool { return event.Cursor > c.Until })
+		}
 		if err == nil {
 			err = c.checkEvents(page.Events)
 		}
@@ -96,6 +108,9 @@ func (c *MergedChecker) ReadPages(ctx context.Context, store api.Store, reportPa
 		c.Request.Advance(page)
 		if reportPage != nil {
 			reportPage(page.Cursor)
+		}
+		if isLastPage {
+			break
 		}
 	}
 	return nil
@@ -116,6 +131,9 @@ func (c *MergedChecker) checkEvents(events []api.Event) error {
 		event := &events[index]
 		if origin == nil || !strings.HasPrefix(event.Stream, origin.sensorPrefix) {
 			origin = c.findOrigin(event.Stream)
+			if c.isResumed && origin.position == 0 {
+				origin.position = event.Position - 1
+			}
 		}
 		if event.Cursor <= c.cursor || event.Position <= origin.position || isGapless && (event.Cursor != c.cursor+1 || event.Position != origin.position+1) {
 			return fmt.Errorf("%w: position %d in %s at cursor %d follows position %d", ErrWrongAnswer, event.Position, event.Stream, event.Cursor, origin.position)
@@ -125,6 +143,9 @@ func (c *MergedChecker) checkEvents(events []api.Event) error {
 			streamIndex, _ := strconv.Atoi(digits)
 			origin.total.add(computeEventDigest(streamIndex, event.Version, event.Position, &event.NewEvent))
 		}
+	}
+	if c.ObserveEvents != nil {
+		c.ObserveEvents(events)
 	}
 	return nil
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/kolvana/realmlog/internal/event/workload"
 )
 
-type discardingStore struct{ Appender }
+type discardingStore struct{ Store }
 
 func (discardingStore) Append(_ context.Context, appends ...api.StreamAppend) ([]api.AppendResult, error) {
 	return make([]api.AppendResult, len(appends)), nil

@@ -16,7 +16,10 @@ import (
 )
 
 // splitValues reads a sequence of JSON values, and takes the elements of an array in its place.
-func splitValues(input *bufio.Reader, _ *Options, add func(document) error) error {
+func splitValues(input *bufio.Reader, options *Options, add func(document) error) error {
+	if len(options.SkipLines) > 0 {
+		return newInputError("--skip-lines needs CSV or JSON Lines, and applies to neither an array nor CloudEvents")
+	}
 	skipByteOrderMark(input)
 	countLineBreaks := func(text []byte) int { return bytes.Count(text, []byte{'\n'}) }
 	// Small reads keep the decoder's unread buffer, whose lines are counted for each value, short.
@@ -27,10 +30,16 @@ func splitValues(input *bufio.Reader, _ *Options, add func(document) error) erro
 		lastReadLine += countLineBreaks(buffer[:count])
 		return count, err
 	}), eventjson.PayloadOptions)
-	for {
+	for hasArrayEnded := false; ; {
 		var value jsontext.Value
 		var err error
-		if kind := values.PeekKind(); kind == ']' || kind == '[' && values.StackDepth() == 0 {
+		kind := values.PeekKind()
+		if hasArrayEnded && kind != 0 && options.Format == FormatRaw {
+			return newInputError("a JSON array is followed by further values; " +
+				"pass --verbatim if each line is the data of one event, or join the arrays")
+		}
+		hasArrayEnded = kind == ']'
+		if kind == ']' || kind == '[' && values.StackDepth() == 0 {
 			_, err = values.ReadToken()
 		} else {
 			value, err = values.ReadValue()
@@ -75,7 +84,7 @@ func decodeCloudEvent(text []byte) (stream string, event api.NewEvent, err error
 	if required.Version != "1.0" || required.Source == "" || required.ID == "" || required.Type == "" {
 		return "", event, newInputError(`a CloudEvent needs "specversion": "1.0", "source", "id" and "type"`)
 	}
-	event = api.NewEvent{ID: joinID([]string{required.Source, required.ID}), Type: required.Type, Data: data}
+	event = api.NewEvent{ID: eventjson.JoinID([]string{required.Source, required.ID}), Type: required.Type, Data: data}
 	if required.BinaryData != nil {
 		if event.Data != nil && string(event.Data) != "null" {
 			return "", event, newInputError("CloudEvent %.128q has both data and data_base64", required.ID)

@@ -3,7 +3,6 @@ package importer
 import (
 	"cmp"
 	"context"
-	"fmt"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,37 +12,39 @@ import (
 // maxRunningProbes bounds the probes of one batch. They write nothing, so their order does not matter.
 const maxRunningProbes = 64
 
-// appendUnexpired continues after refusal, which says that some of records have api.CodeEventIDExpired, but not which.
-func (s *sink) appendUnexpired(ctx context.Context, records []record, refusal error) error {
+// skipExpired passes the unexpired records to handle. The refusal says that some are expired, but not which.
+func (s *sink) skipExpired(ctx context.Context, records []record, refusal error, handle recordHandler) error {
 	isExpired := make([]bool, len(records))
 	probes, probeContext := errgroup.WithContext(ctx)
 	probes.SetLimit(maxRunningProbes)
 	for index := range records {
 		probes.Go(func() error {
-			code, _, err := probeIDs(probeContext, s.store, records[index].stream, impossibleVersion, records[index].event.ID)
-			isExpired[index] = code == api.CodeEventIDExpired
+			answer, err := probeIDs(probeContext, s.store, records[index].stream, records[index].event.ID)
+			isExpired[index] = answer.Code == api.CodeEventIDExpired
 			return err
 		})
 	}
-	err := probes.Wait()
+	if err := probes.Wait(); err != nil {
+		return s.explainRefusal(&records[0], err)
+	}
 	var remaining []record
-	for index := 0; err == nil && index < len(records); index++ {
+	for index := range records {
 		if isExpired[index] {
 			s.countExpired(records[index].lineNumber)
 		} else {
 			remaining = append(remaining, records[index])
 		}
 	}
-	switch {
-	case err != nil || len(remaining) == len(records):
-		return fmt.Errorf("stopped at line %d: %w", records[0].lineNumber, cmp.Or(err, refusal))
-	case len(remaining) > 0:
-		return s.appendRecords(ctx, remaining)
+	switch len(remaining) {
+	case len(records):
+		return s.explainRefusal(&records[0], refusal)
+	case 0:
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.reportProgress()
+		return nil
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.reportProgress()
-	return nil
+	return handle(ctx, remaining)
 }
 
 func (s *sink) countExpired(lineNumber int) {
@@ -52,7 +53,7 @@ func (s *sink) countExpired(lineNumber int) {
 	s.summary.ExpiredCount++
 	s.summary.FirstExpiredLine = min(cmp.Or(s.summary.FirstExpiredLine, lineNumber), lineNumber)
 	s.summary.LastExpiredLine = max(s.summary.LastExpiredLine, lineNumber)
-	if s.options.ExpectedVersion >= api.NoStream {
-		s.options.ExpectedVersion++
+	if s.expectedVersion >= api.NoStream {
+		s.expectedVersion++
 	}
 }

@@ -15,17 +15,20 @@ import (
 // recordingStore describes each appended event as "STREAM ID TYPE DATA METADATA".
 type recordingStore chan string
 
+func (recordingStore) ReadStream(context.Context, api.ReadStreamRequest) (api.StreamPage, error) {
+	return api.StreamPage{}, api.Errorf(api.CodeNotFound, "the store only records appends")
+}
+
 func (s recordingStore) Append(_ context.Context, appends ...api.StreamAppend) ([]api.AppendResult, error) {
+	if appends[len(appends)-1].ExpectedVersion == impossibleVersion {
+		return nil, api.Errorf(api.CodeWrongExpectedVersion, "the store only records appends")
+	}
 	for _, part := range appends {
 		for _, event := range part.Events {
 			s <- strings.TrimSpace(fmt.Sprintf("%s %s %s %s %s", part.Stream, event.ID, event.Type, event.Data, event.Metadata))
 		}
 	}
 	return make([]api.AppendResult, len(appends)), nil
-}
-
-func (recordingStore) ReadStream(context.Context, api.ReadStreamRequest) (api.StreamPage, error) {
-	return api.StreamPage{}, api.Errorf(api.CodePermissionDenied, "the store only records appends")
 }
 
 func importText(t *testing.T, text string, options Options) (events []string, err error) {
@@ -40,7 +43,7 @@ func importText(t *testing.T, text string, options Options) (events []string, er
 
 var (
 	csvOptions = Options{
-		Format: FormatCSV, Stream: "hq/sensor/", ExpectedVersion: api.AnyVersion, NumberColumns: []string{"value"},
+		Format: FormatCSV, Stream: "hq/sensor/", ExpectedVersion: api.AnyVersion, CSV: CSVOptions{NumberColumns: []string{"value"}},
 		Fields: Fields{ID: []string{"kind", "time"}, Type: "kind", Stream: "sensor"},
 	}
 	cloudOptions = Options{Format: FormatCloudEvents, Stream: "hq/a", ExpectedVersion: api.AnyVersion}
@@ -51,10 +54,17 @@ const (
 	cloudEventText = `{"specversion":"1.0","source":"/door","id":"1","type":"Opened","data":{"b": 1.0,"a":2}}`
 )
 
+// formatCSV returns csvText with another delimiter.
+func formatCSV(delimiter string) string {
+	return strings.ReplaceAll(strings.ReplaceAll(csvText, ",", delimiter), "a|b"+delimiter, "a|b,")
+}
+
 func TestCSVGivesTheSameEventsHoweverItWasSaved(t *testing.T) {
 	for _, text := range []string{
 		csvText, "\uFEFF" + csvText, strings.ReplaceAll(csvText, "\n", "\r\n"), strings.TrimSuffix(csvText, "\n"),
 		"\n,,,\n" + csvText + ",,,\n", strings.ReplaceAll(csvText, "\n", ",,\n"), strings.Replace(csvText, ",time,", `," time ",`, 1),
+		strings.Replace(csvText, "\n8,", "\n\uFEFFsensor,time,kind,value\n8,", 1), strings.Replace(csvText, "21.50", "+021.50", 1),
+		formatCSV(", "), formatCSV(";"), formatCSV("\t"), formatCSV("; "),
 	} {
 		events, err := importText(t, text, csvOptions)
 		require.NoError(t, err, text)
@@ -86,16 +96,18 @@ func TestNestedFieldsAndLongValuesSupplyTheID(t *testing.T) {
 
 func TestInvalidFileNamesItsLineAndAppendsNothing(t *testing.T) {
 	for expected, text := range map[string]string{
-		`line 1: .*';'.*--delimiter`:      strings.ReplaceAll(csvText, ",", ";"),
-		`line 1: .*"value" is not in`:     "Readings of May\n" + csvText,
-		`line 1: .*CR alone`:              strings.ReplaceAll(csvText[:40], "\n", "\r"),
-		`line 1: .*"time" twice`:          "time," + csvText,
-		`line 4: .*"21,5", which is not`:  csvText + `9,10:00,Rain,"21,5"`,
-		`line 4: .*has 5 columns`:         csvText + "9,10:00,Rain,21,5",
-		`line 4: .*not UTF-8`:             csvText + "9,10:00,Gr\xf6\xdfe,1",
-		`line 4: .*field "time" is ""`:    csvText + "9,,Rain,1",
-		`line 4.*quote`:                   csvText + `9,10"00,Rain,1`,
-		`after line 3 has more than \d+ `: csvText + `"` + strings.Repeat("x\n", 2*maxLineBytes),
+		`each of.*--delimiter`:                         "sensor;time, UTC\n",
+		`line 1: .*"value" is not in`:                  strings.Replace(csvText, "value", "level", 1),
+		`CR alone`:                                     strings.ReplaceAll(csvText, "\n", "\r"),
+		`line 4: .*ends inside a quoted cell`:          csvText + `9,10:00,Rain,"21`,
+		`line 4: .*line 2 also has the ID.*--id-field`: csvText + "007,09:00,Größe,21.50",
+		`line 1: .*"time" twice`:                       "time," + csvText,
+		`line 4: .*"21,5", which is not`:               csvText + `9,10:00,Rain,"21,5"`,
+		`line 4: .*has 5 columns`:                      csvText + "9,10:00,Rain,21,5",
+		`line 4: .*not UTF-8`:                          csvText + "9,10:00,Gr\xf6\xdfe,1",
+		`line 4: .*field "time" is ""`:                 csvText + "9,,Rain,1",
+		`line 4: .*bare "`:                             csvText + `9,10"00,Rain,1`,
+		`after line 3 has more than \d+ `:              csvText + `"` + strings.Repeat("x\n", 2*maxLineBytes),
 	} {
 		events, err := importText(t, text, csvOptions)
 		require.Regexp(t, expected, err)

@@ -8,19 +8,17 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/base/knownissue"
 	"github.com/kolvana/realmlog/internal/orchestrator/buildtest"
 )
 
 const logStream = "hq/log"
 
-var logOptions = Options{Stream: logStream, Type: "T", Format: FormatRaw, ExpectedVersion: api.AnyVersion, Overlap: OverlapSkip}
+var logOptions = Options{Stream: logStream, Type: "T", Format: FormatRaw, ExpectedVersion: api.AnyVersion, Source: "log", Overlap: OverlapSkip}
 
 // logFixture is a file whose lines are numbers, and the store into which it is imported.
 type logFixture struct {
@@ -69,47 +67,22 @@ func (f *logFixture) readStream() string {
 	return text.String()
 }
 
-// runBeforeAppend runs action once, before the first append with eventType commits.
-func (f *logFixture) runBeforeAppend(eventType string, action func()) {
-	f.store.Intercept(func(appends []api.StreamAppend, commit func() ([]api.AppendResult, error)) ([]api.AppendResult, error) {
-		if buildtest.HasEventType(appends, eventType) {
-			f.store.Intercept(nil)
-			action()
-		}
-		return commit()
-	})
+// rewrittenInput has other content after its first pass.
+type rewrittenInput struct {
+	io.ReadSeeker
+	io.ReaderAt
 }
 
 func TestFileThatIsRewrittenDuringItsImportStoresNoLineUnderAnotherID(t *testing.T) {
 	original := formatNumbers(1000, 100)
 	for _, rewritten := range []string{"", original[:50], formatNumbers(2000, 10), formatNumbers(2000, 100), formatNumbers(2000, 300)} {
 		f := newLogFixture(t)
-		f.writeFile(original)
-		f.runBeforeAppend("ImportProbe", func() { f.writeFile(rewritten) })
-		_, err := f.importFile()
+		_, err := Import(t.Context(), f.store, rewrittenInput{strings.NewReader(original), strings.NewReader(rewritten)}, logOptions)
 		require.ErrorContains(t, err, "the file was truncated or rewritten")
 		require.Empty(t, f.readStream())
 		f.writeFile(original)
 		f.requireImport()
 		require.Equal(t, original, f.readStream())
-	}
-}
-
-func TestConcurrentImportsOfAGrowingFileStoreEachLineOnce(t *testing.T) {
-	for _, delayedType := range []string{"ImportProbe", "T"} {
-		for _, lineCounts := range [][2]int{{100, 200}, {200, 100}} {
-			f := newLogFixture(t)
-			f.writeFile(formatNumbers(0, lineCounts[0]))
-			var otherCount int
-			f.runBeforeAppend(delayedType, func() {
-				f.writeFile(formatNumbers(0, lineCounts[1]))
-				otherCount = f.requireImport().AppendedCount
-				f.writeFile(formatNumbers(0, 200))
-			})
-			summary := f.requireImport()
-			require.Equal(t, formatNumbers(0, 200), f.readStream())
-			require.Equal(t, Summary{AppendedCount: 200 - otherCount, DuplicateCount: otherCount, TotalCount: 200}, summary)
-		}
 	}
 }
 
@@ -129,7 +102,7 @@ func TestOtherWritersOfItsStreamDoNotStopAnImport(t *testing.T) {
 	text := `{"id":"own","data":0}` + "\n" + `{"data":1}`
 	summary, err := Import(t.Context(), contendedStore{f.store}, strings.NewReader(text), Options{Stream: logStream, Type: "T", ExpectedVersion: api.AnyVersion})
 	require.NoError(t, err)
-	require.Equal(t, Summary{AppendedCount: 2, TotalCount: 2}, summary)
+	require.Equal(t, Summary{AppendedCount: 2, TotalCount: 2, HasSourceIDs: true}, summary)
 	require.Equal(t, "0\n1\n", f.readStream())
 }
 
@@ -140,11 +113,12 @@ func TestFileWithoutIDsAndWithARefusedLineAppendsNothing(t *testing.T) {
 		`line 1501: stream_sealed`:   `{"stream":"hq/sealed"}`,
 		`line 1502: .*line 1501 sea`: `{"stream":"hq/a","seal":true}` + "\n" + `{"stream":"hq/a"}`,
 	} {
-		f, options := newLogFixture(t), Options{Type: "T", ExpectedVersion: api.AnyVersion}
+		f, options := newLogFixture(t), Options{Type: "T", ExpectedVersion: api.AnyVersion, Source: "seal"}
 		for range 2 {
 			_, err := Import(t.Context(), f.store, strings.NewReader(`{"stream":"hq/sealed","seal":true}`), options)
 			require.NoError(t, err)
 		}
+		options.Source = "log"
 		_, err := Import(t.Context(), f.store, strings.NewReader(strings.Repeat(`{"stream":"hq/log","data":1}`+"\n", 1500)+lastLines), options)
 		require.Regexp(t, expected, err)
 		require.Zero(t, len(f.readStream()))
@@ -190,73 +164,6 @@ func TestPipeAppendsTheRowsBeforeAMalformedOne(t *testing.T) {
 	}
 }
 
-// expireConditions appends another writer's event before each of the first count appends of lines, and runs action before the next.
-func (f *logFixture) expireConditions(count int, action func()) {
-	f.runBeforeAppend("T", func() {
-		if count == 0 {
-			action()
-			return
-		}
-		_, err := contendedStore{f.store}.Append(f.t.Context(), api.StreamAppend{Stream: logStream, ExpectedVersion: api.AnyVersion})
-		require.NoError(f.t, err)
-		f.expireConditions(count-1, action)
-	})
-}
-
-func TestConcurrentImportsIntoAContendedStreamStoreEachLineOnce(t *testing.T) {
-	f := newLogFixture(t)
-	f.writeFile(formatNumbers(0, 100))
-	f.expireConditions(maxConditionalAttempts, func() {
-		f.writeFile(formatNumbers(0, 200))
-		f.requireImport()
-	})
-	f.requireImport()
-	require.Equal(t, formatNumbers(0, 200), f.readStream())
-}
-
-func TestImportOfAGrowingFileIsRefusedIfItsStreamNeverRests(t *testing.T) {
-	f := newLogFixture(t)
-	_, err := Import(t.Context(), contendedStore{f.store}, strings.NewReader("1\n"), logOptions)
-	require.ErrorContains(t, err, "give the lines IDs")
-	require.Empty(t, f.readStream())
-}
-
-// writeOnlyStore hides the current version, as from a user without a read grant.
-type writeOnlyStore struct{ *buildtest.Store }
-
-func (s writeOnlyStore) Append(ctx context.Context, appends ...api.StreamAppend) ([]api.AppendResult, error) {
-	results, err := s.Store.Append(ctx, appends...)
-	if err != nil {
-		api.AsError(err, api.CodeInternal).CurrentVersion = nil
-	}
-	return results, err
-}
-
-func TestConcurrentImportsOfOneFileWithoutAReadGrantStoreEachLineOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := newLogFixture(t)
-		importFile := func() error {
-			file, err := os.Open(f.path)
-			if err != nil {
-				return err
-			}
-			defer file.Close()
-			_, err = Import(t.Context(), writeOnlyStore{f.store}, file, logOptions)
-			return err
-		}
-		f.writeFile(formatNumbers(0, 100))
-		secondError := make(chan error, 1)
-		f.runBeforeAppend("T", func() {
-			f.writeFile(formatNumbers(0, 200))
-			go func() { secondError <- importFile() }()
-			time.Sleep(time.Minute)
-		})
-		require.NoError(t, importFile())
-		require.NoError(t, <-secondError)
-		require.Equal(t, formatNumbers(0, 200), f.readStream())
-	})
-}
-
 func TestUnfinishedLastLineOfAGrowingFileIsNotStored(t *testing.T) {
 	for format, text := range map[Format]string{FormatRaw: "10\n21", FormatCSV: "zone,level\n1,10\n2,21"} {
 		f, options := newLogFixture(t), logOptions
@@ -267,7 +174,7 @@ func TestUnfinishedLastLineOfAGrowingFileIsNotStored(t *testing.T) {
 		require.NotContains(t, f.readStream(), "21")
 		summary, err := Import(t.Context(), f.store, strings.NewReader(text+".5\r\n"), options)
 		require.NoError(t, err)
-		require.Equal(t, Summary{AppendedCount: 1, DuplicateCount: 1, TotalCount: 2}, summary)
+		require.Equal(t, Summary{AppendedCount: 1, DuplicateCount: 1, TotalCount: 2, HasSourceIDs: true}, summary)
 		require.Contains(t, f.readStream(), "21.5")
 	}
 	// The last byte of any other JSON value shows that it is complete.
@@ -283,19 +190,6 @@ func TestWithheldRowForASealedStreamRefusesNoOtherRow(t *testing.T) {
 	summary, err := Import(t.Context(), f.store, strings.NewReader("level,sensor\n5,17\n6,1"), options)
 	require.ErrorContains(t, err, "no line end")
 	require.Equal(t, 1, summary.AppendedCount)
-}
-
-func TestStoredFileWithoutALastLineEndIsNotImportedAgain(t *testing.T) {
-	f, options := newLogFixture(t), logOptions
-	options.Overlap = ""
-	_, err := Import(t.Context(), f.store, strings.NewReader("1\n2\n3"), options)
-	require.NoError(t, err)
-	summary, err := Import(t.Context(), f.store, strings.NewReader("1\n2\n3"), logOptions)
-	require.NoError(t, err)
-	require.Equal(t, Summary{DuplicateCount: 3, TotalCount: 3}, summary)
-	_, err = Import(t.Context(), f.store, strings.NewReader("1\n2\n3\n4\n5"), logOptions)
-	require.ErrorContains(t, err, "no line end")
-	require.Equal(t, "1\n2\n3\n4\n", f.readStream())
 }
 
 func TestLastLineWithoutALineEndIsStoredOnceItsWriterHasClosedTheFile(t *testing.T) {
@@ -320,24 +214,13 @@ func TestLastLineWithoutALineEndIsStoredOnceItsWriterHasClosedTheFile(t *testing
 	require.Equal(t, `{"zone":"1","level":"10"}`+"\n"+`{"zone":"2","level":"21.5"}`+"\n", f.readStream())
 }
 
-func TestKnownIssueConcurrentImportsOfTwoCopiesWithoutAReadGrantStoreEachLineOnce(t *testing.T) {
-	f := newLogFixture(t)
-	f.runBeforeAppend("T", func() {
-		f.writeFile(formatNumbers(0, 200))
-		f.requireImport()
-	})
-	_, err := Import(t.Context(), writeOnlyStore{f.store}, strings.NewReader(formatNumbers(0, 100)), logOptions)
-	require.NoError(t, err)
-	knownissue.ExpectFailure(t, f.readStream() == formatNumbers(0, 200), "without a version or its handle, the first new line of an import is appended without a condition")
-}
-
 func TestGrownFileWithALineForASealedStreamAppendsNothing(t *testing.T) {
 	f := newLogFixture(t)
 	importText := func(text string) (Summary, error) {
-		return Import(t.Context(), f.store, strings.NewReader(text), Options{Type: "T", ExpectedVersion: api.AnyVersion, Overlap: OverlapSkip})
+		return Import(t.Context(), f.store, strings.NewReader(text), Options{Type: "T", ExpectedVersion: api.AnyVersion, Source: "log"})
 	}
 	const original = `{"stream":"hq/idle"}` + "\n" + `{"stream":"hq/closed"}` + "\n"
-	for _, text := range []string{original, `{"stream":"hq/closed","seal":true}`, original} {
+	for _, text := range []string{original, `{"stream":"hq/closed","id":"end","seal":true}`, original} {
 		_, err := importText(text)
 		require.NoError(t, err)
 	}

@@ -11,11 +11,13 @@ const maxRunningBatches = 6
 
 // runningBatch is a batch that is being appended.
 type runningBatch struct {
-	streams map[string]bool
-	outcome chan error
+	streams      map[string]bool
+	hasSourceIDs bool
+	outcome      chan error
 }
 
 // pipeline has the running batches, oldest first. No two share a stream, which keeps each stream's order.
+// At most one has IDs from a source, because sourceCheck relies on the order of the file among those.
 type pipeline []runningBatch
 
 // runBatches appends batches until readError yields or an append fails. It waits
@@ -41,26 +43,24 @@ func runBatches(ctx context.Context, batches <-chan []record, readError <-chan e
 	return cmp.Or(err, running.waitForAll())
 }
 
-// startBatch starts run, unless a batch for which it must wait fails. If batch starts
-// with an anchor, it waits for run too, so that no later line is stored without the anchor.
+// startBatch starts run, unless a batch for which it must wait fails.
 func (p *pipeline) startBatch(batch []record, run func() error) error {
-	sharesStream := func(other runningBatch) bool {
-		return slices.ContainsFunc(batch, func(record record) bool { return other.streams[record.stream] })
+	started := runningBatch{streams: map[string]bool{}, outcome: make(chan error, 1)}
+	for _, record := range batch {
+		started.streams[record.stream] = true
+		started.hasSourceIDs = started.hasSourceIDs || record.isNamedBySource
 	}
-	for len(*p) == maxRunningBatches || slices.ContainsFunc(*p, sharesStream) {
+	mustFollow := func(other runningBatch) bool {
+		return started.hasSourceIDs && other.hasSourceIDs ||
+			slices.ContainsFunc(batch, func(record record) bool { return other.streams[record.stream] })
+	}
+	for len(*p) == maxRunningBatches || slices.ContainsFunc(*p, mustFollow) {
 		if err := p.waitForOldest(); err != nil {
 			return err
 		}
 	}
-	started := runningBatch{streams: map[string]bool{}, outcome: make(chan error, 1)}
 	go func() { started.outcome <- run() }()
-	for _, record := range batch {
-		started.streams[record.stream] = true
-	}
 	*p = append(*p, started)
-	if len(batch) > 0 && batch[0].isAnchor {
-		return p.waitForAll()
-	}
 	return nil
 }
 

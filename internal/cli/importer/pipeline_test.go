@@ -3,6 +3,7 @@ package importer
 import (
 	"context"
 	"fmt"
+	"io"
 	"strings"
 	"sync"
 	"testing"
@@ -16,7 +17,7 @@ import (
 
 // reorderingStore takes less time for each further append, so concurrent ones commit in reverse order.
 type reorderingStore struct {
-	Appender
+	Store
 	sealedStream string
 
 	mutex                                       sync.Mutex
@@ -74,5 +75,16 @@ func TestFailedBatchStopsTheImportAfterTheRunningBatches(t *testing.T) {
 		require.ErrorContains(t, err, fmt.Sprint("stopped at line ", maxBatchEvents+1))
 		require.Equal(t, 3, store.startedCount)
 		require.Equal(t, 2*maxBatchEvents, summary.AppendedCount)
+	})
+}
+
+func TestBatchesWithSourceIDsAreAppendedInTheOrderOfTheFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := &reorderingStore{ids: map[string][]string{}}
+		text := strings.Repeat(`{"stream":"hq/a"}`+"\n", maxBatchEvents) + strings.Repeat(`{"stream":"hq/b"}`+"\n", maxBatchEvents)
+		options := Options{Type: "T", Source: "log", ExpectedVersion: api.AnyVersion}
+		_, err := Import(t.Context(), store, io.MultiReader(strings.NewReader(text)), options)
+		require.NoError(t, err)
+		require.Equal(t, 1, store.maxRunningCount)
 	})
 }

@@ -12,7 +12,7 @@ import (
 const checksumBlockBytes = 256 << 10
 
 var errFileChanged = api.Errorf(api.CodeFailedPrecondition, "the file was truncated or rewritten during its import; "+
-	"to complete the import, repeat it with the earlier content, such as the rotated copy")
+	"to complete the import, repeat it with the earlier content, such as the rotated copy, and the same --source")
 
 // checksumWriter records the checksum of each block of the first pass.
 type checksumWriter struct {
@@ -36,7 +36,7 @@ func (w *checksumWriter) Write(data []byte) (int, error) {
 }
 
 // newVerifyingReader reads the recorded bytes from input again. It returns no byte of a block that has
-// changed, and none that was added since, because the derived IDs are those of the recorded content.
+// changed, and none that was added since, because only the recorded content has been checked.
 func (w *checksumWriter) newVerifyingReader(input io.Reader) io.Reader {
 	block, checksums, remainingBytes := make([]byte, min(w.byteCount, checksumBlockBytes)), w.checksums, w.byteCount
 	var unread []byte

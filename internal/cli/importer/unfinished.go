@@ -35,7 +35,7 @@ func isNetworkFilesystem(magic uint32) bool {
 }
 
 // finishedLineReader withholds the last line of a growing file if that could be valid although it is incomplete.
-// Such a line would be stored with a wrong value, and no later import would recognize the file.
+// Such a line would be stored with a wrong value, and every later import of the file would be refused.
 type finishedLineReader struct {
 	input  io.Reader
 	format Format

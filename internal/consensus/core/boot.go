@@ -67,7 +67,7 @@ func (c *Core) fenceTerm() {
 }
 
 func (c *Core) joinRealm() {
-	if realmID, membership, found := c.recovery.findRealmToJoin(); found {
+	if realmID, membership, found := c.recovery.findRealmToJoin(); found && !c.config.AwaitsBootstrap {
 		c.config.Logger.Info("joining the realm without data; this node votes once it has caught up", "realm_id", realmID)
 		c.recovery.addDamage(wire.DamageEmpty)
 		c.enterRealm(realmID, membership)

@@ -18,8 +18,6 @@ const (
 	bootstrapTerm            = 1
 	bootstrapCheckpointIndex = 1
 	bootstrapEntryIndex      = 2
-	// bootstrapTimeout is how long the coordinator waits for all members.
-	bootstrapTimeout = 8 * time.Second
 )
 
 // bootstrapAttempt is the coordinator's state in the two-phase commit that bootstraps a realm.
@@ -89,7 +87,7 @@ func (c *Core) serveBootstrap(requester string, message wire.Request) {
 	case c.selectCoordinator() != c.config.Node || c.findConfigured(requester).Name == "":
 		c.sendResponse(requester, message, api.Errorf(api.CodeFailedPrecondition, "nodes %q and %q are configured with different members", requester, c.config.Node))
 	default:
-		c.bootstrap = &bootstrapAttempt{requester: requester, request: message, deadline: c.now + bootstrapTimeout}
+		c.bootstrap = &bootstrapAttempt{requester: requester, request: message, deadline: c.now + c.config.BootstrapTimeout}
 		c.peers.forgetAnswers(c.clock.monotonic)
 		c.probeMembers()
 		c.advanceBootstrap(false)
@@ -153,16 +151,16 @@ func (c *Core) checkInitialMembers(attempt *bootstrapAttempt) (pending []*peer, 
 		}
 	}
 	if len(pending) > 0 && c.now >= attempt.deadline {
-		return nil, api.Errorf(api.CodeUnavailable, "node %q at %s did not answer within %v; start every member, then repeat `realmlog init`", pending[0].name, pending[0].address, bootstrapTimeout)
+		return nil, api.Errorf(api.CodeUnavailable, "node %q at %s did not answer within %v; start every member, then repeat `realmlog init`", pending[0].name, pending[0].address, c.config.BootstrapTimeout)
 	}
 	return pending, nil
 }
 
 func (c *Core) newBootstrap(message wire.Request) *wire.Bootstrap {
-	initialTime, gap := c.chooseInitialTime(message.Manifest)
+	initialTime := c.chooseInitialTime(message.Manifest)
 	bootstrap := &wire.Bootstrap{RequestID: message.ID, Checkpoint: wire.Checkpoint{
 		Index: bootstrapCheckpointIndex, Term: bootstrapTerm, Membership: c.buildConfiguredMembership(),
-		TimeMicros: initialTime.UnixMicro(), TimeGap: gap, Manifest: message.Manifest,
+		TimeMicros: initialTime.UnixMicro(), Manifest: message.Manifest,
 	}}
 	bootstrap.Checkpoint.Membership.Index, bootstrap.Checkpoint.Membership.Term = bootstrapCheckpointIndex, bootstrapTerm
 	bootstrap.Checkpoint.Membership.Format = c.findCommonFormat()

@@ -103,12 +103,12 @@ func (c *Core) awaitsLinkedClock() bool {
 	return c.clock.realm.AwaitsLinkedRealm()
 }
 
-// chooseInitialTime returns the first time and gap in the log of a realm that starts from manifest, which is nil for an empty one.
-func (c *Core) chooseInitialTime(manifest []byte) (time.Time, realmclock.Gap) {
+// chooseInitialTime returns the first time in the log of a realm that starts from manifest, which is nil for an empty one.
+func (c *Core) chooseInitialTime(manifest []byte) time.Time {
 	if manifest == nil || c.config.ReadManifestTime == nil {
-		return c.Now(), realmclock.Gap{}
+		return c.Now()
 	}
-	return realmclock.ChooseRestoredTime(c.config.ReadManifestTime(manifest), c.Now(), c.config.HasLinks)
+	return realmclock.ChooseRestoredTime(c.config.ReadManifestTime(manifest), c.Now())
 }
 
 // Now returns the realm clock at the time of the last Advance.
@@ -120,7 +120,10 @@ func (c *Core) Now() time.Time {
 // ClockStatus describes the realm clock at the time of the last Advance, without CommitTimeOffset.
 func (c *Core) ClockStatus() api.ClockStatus {
 	now, realm := c.Now(), c.clock.realm
-	return api.ClockStatus{Time: now, Age: api.Duration(realm.Age()), SystemOffset: api.Duration(realm.PendingStep()), Unconfirmed: realm.IsUnconfirmed()}
+	return api.ClockStatus{
+		Time: now, Age: api.Duration(realm.Age()), Step: api.Duration(realm.LastStep()),
+		SystemOffset: api.Duration(realm.PendingStep()), Unconfirmed: realm.IsUnconfirmed(),
+	}
 }
 
 // ObserveLinkedClock records the current reading of a linked realm's clock.

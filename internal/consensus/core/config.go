@@ -26,12 +26,21 @@ type Config struct {
 
 	// GracePeriod is the idle time after which recovery stops waiting for a peer.
 	GracePeriod time.Duration
+	// BootstrapTimeout is how long the coordinator of a bootstrap waits for all members.
+	BootstrapTimeout time.Duration
+	// CommitInterval is the least time between two small entries. At 750 appends/s on fast disks, 5 ms saves 62% of the CPU time of a realm.
+	// It is 0 by default, because it adds up to that time to each append. Set it where cores are scarce: journal/commit-interval.md.
+	CommitInterval time.Duration
 	// ClockStepDelay is how long a step of the system clocks must last if no linked realm confirms it.
 	ClockStepDelay time.Duration
 	// HasLinks means that the node dials or accepts other realms, whose clocks can confirm the time after a restart.
 	HasLinks bool
 	// ReadManifestTime, if set, returns the last commit time in the initial snapshot of a restored realm.
 	ReadManifestTime func(manifest []byte) time.Time
+	// IsContinued means that this process has just stopped a confirmed Core on the same directory, which so has lost no write.
+	IsContinued bool
+	// AwaitsBootstrap keeps an empty node from joining the realm of its peers, which a recovery replaces.
+	AwaitsBootstrap bool
 	// AcceptsPeers means that other nodes can connect, also ones that Members does not list.
 	AcceptsPeers bool
 	// A checkpoint is due after CheckpointBytes or CheckpointEntries have been applied.
@@ -50,6 +59,7 @@ type Config struct {
 func (c Config) withDefaults() Config {
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	c.Formats = cmp.Or(c.Formats, format.Supported())
+	c.BootstrapTimeout = cmp.Or(c.BootstrapTimeout, 8*time.Second)
 	c.GracePeriod = cmp.Or(c.GracePeriod, 5*time.Second)
 	c.ClockStepDelay = cmp.Or(c.ClockStepDelay, realmclock.DefaultStepDelay)
 	c.Memory = cmp.Or(c.Memory, memory.DivideMemory(math.MaxInt64, false))

@@ -141,7 +141,7 @@ func (c *Core) Flush() Output {
 		// Heartbeats run a follower's ticks, so its timer fires only if they stop.
 		deadline = c.now + 3*c.computeTickInterval()/2
 	}
-	deadline = min(deadline, c.election.deadline, c.sendDeferredCommits())
+	deadline = min(deadline, c.election.deadline, c.sendDeferredCommits(), c.findEntryDeadline())
 	c.timerDeadline = c.clock.monotonic + deadline - c.now
 
 	if c.output.Err == nil {

@@ -52,7 +52,7 @@ func (r *recovery) countSilentNewNodes() (count int) {
 // have become a voter only if a majority had lost data, which exceeds the fault bound. So it counts as an absent
 // voter, for which learnVoteFloor does not wait either if a majority, with it counted, has only touched files.
 func (r *recovery) awaitsSilentNewNodes() bool {
-	if !r.mayBeCopy() {
+	if !r.mayBeCopy() || r.isAdopted {
 		return false
 	}
 	silentCount, touchedCount, voters := r.countSilentNewNodes(), 0, r.state.Membership.Voters()
@@ -77,7 +77,7 @@ func (r *recovery) awaitsLaterMembership() bool {
 		return voter != nil && voter.answer != nil && voter.answerHeader.Flags.Has(wire.FlagConfirmed)
 	}
 	switch voters, isInGracePeriod := r.state.Membership.Voters(), r.now < r.config.GracePeriod; {
-	case r.state.Membership.HasMajority(isConfirmed):
+	case r.state.Membership.HasMajority(isConfirmed) || r.isContinued():
 		return false
 	case r.mayBeCopy():
 		return isInGracePeriod || r.announcedMembershipIndex > r.state.Membership.Index || r.awaitsSilentNewNodes()

@@ -1,12 +1,10 @@
 package core
 
 import (
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/kolvana/realmlog/internal/consensus/wire"
 	"github.com/kolvana/realmlog/internal/format"
 )
 
@@ -15,14 +13,16 @@ func (c *Core) formatVersion() format.Version {
 	return max(c.state.Membership.FormatVersion(), c.log.membership.FormatVersion())
 }
 
-// findCommonFormat returns the highest version that this node and all members have announced.
+// findCommonFormat returns the highest version that this node and all members are known to support. That is
+// at least Formats.Min, because a process without it cannot connect.
 func (c *Core) findCommonFormat() format.Version {
 	common := c.config.Formats.Max
 	for _, known := range c.peers.all {
 		switch {
 		case known.member == nil:
-		case known.answer == nil:
-			return format.V1
+		case known.answer == nil || !c.peers.isReachable(known.member.Name):
+			// An unreachable member may have been downgraded since its last answer.
+			return c.config.Formats.Min
 		default:
 			common = min(common, known.answer.Formats.Highest())
 		}
@@ -34,9 +34,7 @@ func (c *Core) findCommonFormat() format.Version {
 // is a membership change, so no member can be added between this check and the commit.
 func (c *Core) raiseFormat() {
 	current, common := c.log.membership, c.findCommonFormat()
-	// An unreachable member may have been downgraded since its last answer.
-	isUnreachable := func(member wire.Member) bool { return !c.peers.isReachable(member.Name) }
-	if common > current.FormatVersion() && c.canChangeMembership() && !slices.ContainsFunc(current.Members, isUnreachable) {
+	if common > current.FormatVersion() && c.canChangeMembership() {
 		c.config.Logger.Info("raising the format version of the realm, because every member supports it", "format_version", common)
 		c.proposeMembership(raftpb.ConfChangeUpdateNode, c.config.Node, current.Members, common)
 	}

@@ -24,6 +24,8 @@ type leadership struct {
 	forwardedBytes int
 	entryBuffer    []byte
 	transferring   bool
+	// nextEntryTime is the end of the Config.CommitInterval of the last entry.
+	nextEntryTime time.Duration
 	// lastCommit is the last time at which the commit index advanced or had nothing to wait for.
 	lastCommit time.Duration
 	// lastConnected is the last time at which no follower reached a voter that this node did not.

@@ -186,8 +186,6 @@ func (c *Core) planMembershipChange(change wire.Request) (raftpb.ConfChangeType,
 		return 0, nil, api.Errorf(api.CodeFailedPrecondition, "node %q is already a member with another role or other addresses; remove it first", members[index].Name)
 	case change.Operation == wire.OperationAdd && len(members) >= MaxMemberCount:
 		return 0, nil, api.Errorf(api.CodeFailedPrecondition, "the realm has %d members, which is the limit", len(members))
-	case change.Operation == wire.OperationAdd && change.Member.Storage && c.log.membership.FormatVersion() < format.V2:
-		return 0, nil, api.Errorf(api.CodeFailedPrecondition, "storage node %q needs format version %d; upgrade every node first", name, format.V2)
 	case change.Operation == wire.OperationAdd:
 		change.Member.Learner = true
 		return raftpb.ConfChangeAddLearnerNode, append(members, wire.Member{Member: change.Member, Added: true}), nil

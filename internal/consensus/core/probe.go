@@ -64,6 +64,7 @@ func (c *Core) answerProbe(prober *peer, probe *wire.Probe) {
 		IsBelowReserve: c.config.IsBelowReserve(), IsUnregistered: c.recovery.phase != phaseRegistered, HasOnlyVoteFloor: c.recovery.hasOnlyVoteFloor(),
 	}
 	answer.Clock = c.buildClockReport()
+	answer.IsAdopted = c.recovery.isAdopted
 	if p := &c.proposals; !p.isEmpty() && p.lastCommandTerm == c.term() && prober.id == c.leader {
 		answer.Forwarded = wire.Forwarded{Sequence: p.lastCommandSequence, Bytes: p.admittedBytes}
 	}
@@ -115,6 +116,7 @@ func (c *Core) receiveAnswer(sender *peer, header wire.Header, answer *wire.Answ
 		c.peers.addMembers(*answer.Membership)
 	case c.hasRealm() && header.RealmID == c.state.RealmID:
 		c.offerSnapshotIfStalled(sender)
+		c.recovery.learnAdoption(answer)
 		if answer.Witnessed.After(c.writer.version) {
 			c.markRolledBack(sender)
 		}

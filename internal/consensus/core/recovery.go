@@ -50,6 +50,8 @@ type recovery struct {
 	machineLost bool
 	// wasConfirmed means that some registration of this process was confirmed.
 	wasConfirmed bool
+	// isAdopted means that an operator has declared the copied directories to be the latest; see adoption.go.
+	isAdopted bool
 	// announcedMembershipIndex is the highest one that recordAnnouncedMembership has noted.
 	announcedMembershipIndex uint64
 	registration
@@ -107,6 +109,7 @@ func (r *recovery) advancePhase(localFlags wire.Flags, durableEpoch uint64) (has
 func (r *recovery) confirm() {
 	r.confirmed, r.wasConfirmed, r.state.Damage = true, true, 0
 	r.voteFloor, r.state.VoteFloor, r.state.UnlistedIDs = nil, nil, nil
+	r.isAdopted = false
 }
 
 // isSufficient reports whether a set of voters certainly includes an intact
@@ -115,6 +118,7 @@ func (r *recovery) confirm() {
 //
 //   - a majority of confirmed voters;
 //   - all voters;
+//   - any majority that is not known damaged, if this node has kept all its promises (see isContinued);
 //   - after the grace period, all present voters, with a majority not known damaged.
 func (r *recovery) isSufficient(membership wire.Membership, findFlags func(name string) (wire.Flags, bool)) bool {
 	isIncluded := func(name string) bool {
@@ -130,8 +134,13 @@ func (r *recovery) isSufficient(membership wire.Membership, findFlags func(name 
 		return included && flags.Has(wire.FlagConfirmed)
 	}
 	isIncludedOrAbsent := func(name string) bool { return isIncluded(name) || r.isAbsent(name) }
-	return membership.HasMajority(isConfirmed) || membership.HasAll(isIncluded) ||
+	return membership.HasMajority(isConfirmed) || membership.HasAll(isIncluded) || r.isContinued() && membership.HasMajority(isUndamaged) ||
 		r.now-r.lastMinority >= r.config.GracePeriod && membership.HasMajority(isUndamaged) && membership.HasAll(isIncludedOrAbsent)
+}
+
+// isContinued is true until the first registration after Config.IsContinued is confirmed, unless the directory shows damage.
+func (r *recovery) isContinued() bool {
+	return r.config.IsContinued && !r.wasConfirmed && r.state.Damage == 0
 }
 
 // isAbsent reports whether the peer called name has been silent or impaired for the grace period, or is in a restart loop.

@@ -57,7 +57,7 @@ func (c *Core) sendAppend(follower *peer, message *raftpb.Message) {
 	switch {
 	case len(message.GetEntries()) == 0:
 		if follower.deferredCommit.Raft == nil {
-			follower.deferredUntil = c.now + commitNoticeDelay
+			follower.deferredUntil = c.now + commitNoticeDelay + c.config.CommitInterval
 		}
 		follower.deferredCommit = stamped
 	case follower.lastAppend.isRepeated(message, c.now, heartbeatInterval/2):
@@ -140,7 +140,16 @@ func (c *Core) receiveForward(follower *peer, forward *wire.Forward) {
 func (c *Core) canAppendEntry() bool {
 	isLarge := c.proposals.waitingBytes+c.leadership.forwardedBytes >= pipelinedBytes
 	uncommittedBytes := c.log.countBytes(c.log.hardState.Commit, c.log.lastIndex())
-	return (uncommittedBytes == 0 || isLarge && uncommittedBytes < c.config.Memory[memory.UncommittedEntries]) && !c.leadership.transferring && !c.isBacklogged()
+	isDue := uncommittedBytes == 0 && c.now >= c.leadership.nextEntryTime
+	return (isDue || isLarge && uncommittedBytes < c.config.Memory[memory.UncommittedEntries]) && !c.leadership.transferring && !c.isBacklogged()
+}
+
+// findEntryDeadline returns the time at which the commit interval ends, if a batch waits for that.
+func (c *Core) findEntryDeadline() time.Duration {
+	if l := &c.leadership; l.nextEntryTime > c.now && (len(l.forwarded) > 0 || c.hasBatch()) {
+		return l.nextEntryTime
+	}
+	return math.MaxInt64
 }
 
 // appendGroups turns the leader's own and the forwarded batches into entries.
@@ -158,6 +167,7 @@ func (c *Core) appendGroups() {
 		}
 		// Raft copies data. If it drops the entry, a barrier resolves the batches like lost ones.
 		_ = c.raft.Propose(wire.SealPayload(data))
+		l.nextEntryTime = c.now + c.config.CommitInterval
 		if cap(data) <= 8*fullBatchBytes {
 			l.entryBuffer = data
 		}

@@ -51,6 +51,7 @@ func (c *Core) Status() Status {
 		status.FormatVersion = c.formatVersion()
 	}
 	status.IsBootstrapping, status.AwaitsFirstLeader = c.isBootstrapping(), c.awaitsFirstLeader()
+	status.AwaitsAdoption = c.hasRealm() && c.recovery.awaitsAdoption() && !c.recovery.needsRestore()
 	status.LastEntryTerm = c.log.lastEntry().Term
 	status.IsAbandoned, status.IsStalled = c.isAbandoned(), c.isStalledFollower()
 	if c.recovery.phase == phaseRegistered {
@@ -191,6 +192,10 @@ func (c *Core) describeUnavailability() string {
 		return "peers have another realm ID; empty the data directory of the node that does not belong to the realm"
 	case c.raft == nil && c.recovery.awaitsSilentNewNodes():
 		return "the data directory may be an old copy, and `members` lists a node that it does not know as a voter; start that node, or delete it from `members`"
+	case c.recovery.needsRestore():
+		return lostMajorityDetail
+	case c.recovery.awaitsAdoption():
+		return adoptionDetail
 	case c.raft == nil:
 		return "the node waits for enough intact peers to register its boot"
 	case c.recovery.hasLostData():

@@ -52,6 +52,8 @@ type Status struct {
 	AwaitsFirstLeader bool
 	// LastEntryTerm is the term of the last entry in this node's log.
 	LastEntryTerm uint64
+	// AwaitsAdoption is true while the realm waits for Core.Adopt.
+	AwaitsAdoption bool
 	// IsAbandoned is true if no member has an entry of the realm. Emptying this node's directory then loses nothing, and allows a new bootstrap.
 	IsAbandoned bool
 	// IsStalled is true while the realm commits without this node, whose WAL write does not end.

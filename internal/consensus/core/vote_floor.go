@@ -48,7 +48,7 @@ func (r *recovery) canVoteFor(last wire.EntryID) bool {
 // learnVoteFloor lets a realm resume although no majority is intact, as after a chown of all
 // directories. The floor becomes the most up-to-date log of the reachable voters. That is done if:
 //
-//   - all voters are reachable: one of them still has each committed entry; or
+//   - all voters are reachable: one of them still has each committed entry, unless the realm awaits an adoption; or
 //   - a majority has reported the same damage for the grace period. Within the fault bound it has
 //     then a common and harmless cause. A copy is excluded, because restoring all nodes is not harmless.
 //
@@ -69,6 +69,9 @@ func (r *recovery) learnVoteFloor(localLast wire.EntryID) {
 	}
 	if damage&wire.DamageCopy != 0 || !voters.HasMajority(hasSameDamage) {
 		r.lastUncommonDamage = r.now
+	}
+	if damage&wire.DamageCopy != 0 && r.awaitsAdoption() {
+		return
 	}
 	if voters.HasMajority(isIntact) || r.awaitsLaterMembership() || !voters.HasAll(r.peers.isReachable) && r.now-r.lastUncommonDamage < r.config.GracePeriod {
 		return

@@ -9,7 +9,6 @@ import (
 
 	"github.com/kolvana/realmlog/internal/base/bincodec"
 	"github.com/kolvana/realmlog/internal/consensus/wire"
-	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/transport"
 )
 
@@ -24,7 +23,7 @@ const (
 	writeChunkBytes = 256 << 10
 	// frameLengthBytes is the fixed width of the uvarint that precedes a message.
 	frameLengthBytes = 4
-	// frameChecksumBytes is the length of the checksum that follows a message from format.V2 on.
+	// frameChecksumBytes is the length of the checksum that follows a message.
 	frameChecksumBytes = 4
 )
 
@@ -69,7 +68,7 @@ func (c *connection) encodeChunk(messages []wire.Message) (chunk []byte, remaini
 		_ = c.SetReadDeadline(c.lastPing.Add(pingTimeout))
 	}
 	for ; len(messages) > 0 && len(buffer) < writeChunkBytes; messages = messages[1:] {
-		buffer = appendFrame(buffer, &messages[0], c.Format)
+		buffer = appendFrame(buffer, &messages[0])
 	}
 	if cap(buffer) <= 8*writeChunkBytes {
 		c.buffer = buffer
@@ -102,12 +101,10 @@ func (c *connection) flushChunk(chunk []byte) (err error) {
 }
 
 // appendFrame pads the length to frameLengthBytes, so that message is encoded in place.
-func appendFrame(buffer []byte, message *wire.Message, version format.Version) []byte {
+func appendFrame(buffer []byte, message *wire.Message) []byte {
 	start := len(buffer)
 	buffer = wire.AppendMessage(append(buffer, 0x80, 0x80, 0x80, 0), message)
-	if version >= format.V2 {
-		buffer = binary.LittleEndian.AppendUint32(buffer, bincodec.Checksum(buffer[start+frameLengthBytes:]))
-	}
+	buffer = binary.LittleEndian.AppendUint32(buffer, bincodec.Checksum(buffer[start+frameLengthBytes:]))
 	length := len(buffer) - start - frameLengthBytes
 	for index := range frameLengthBytes {
 		buffer[start+index] |= byte(length>>(7*index)) & 0x7f
@@ -116,10 +113,7 @@ func appendFrame(buffer []byte, message *wire.Message, version format.Version) [
 }
 
 // decodeFrame reverses appendFrame, for a frame without its length.
-func decodeFrame(frame []byte, version format.Version) (wire.Message, error) {
-	if version < format.V2 {
-		return wire.DecodeMessage(frame)
-	}
+func decodeFrame(frame []byte) (wire.Message, error) {
 	end := len(frame) - frameChecksumBytes
 	if end < 0 || binary.LittleEndian.Uint32(frame[end:]) != bincodec.Checksum(frame[:end]) {
 		return wire.Message{}, fmt.Errorf("%w: a message of %d bytes does not match its checksum", bincodec.ErrCorrupt, len(frame))

@@ -2,7 +2,7 @@
 //
 // A node dials two connections to each peer, on demand, and only sends on them:
 // one for messages that can be large, one for all others. A frame is a uvarint
-// length, a wire.Message and, from format.V2 on, its checksum. An empty frame is a ping, which the receiver
+// length, a wire.Message and its checksum. An empty frame is a ping, which the receiver
 // answers with one byte; a connection that stops answering or accepting bytes is replaced.
 package mesh
 
@@ -166,7 +166,7 @@ func (m *Mesh) receiveFrames(conn *transport.Conn, from string) error {
 			}
 			continue
 		}
-		message, err := decodeFrame(frame, conn.Format)
+		message, err := decodeFrame(frame)
 		if err != nil {
 			return err
 		}

@@ -66,11 +66,10 @@ type Clock struct {
 	acceptedSince time.Duration
 	median        Offset
 	medianSince   time.Duration
+	lastStep      time.Duration
 	// lowerBound continues the last time in the log. It is used while isProvisional is set.
 	lowerBound    Offset
 	isProvisional bool
-	// isRestored means that lowerBound continues a restored commit time, which can be of any age.
-	isRestored bool
 	// linked is keyed by realm.
 	linked map[string]linkedSample
 	// reportsLinkedUntil is the monotonic time until which a peer needs the samples in linked.
@@ -99,6 +98,9 @@ func (c *Clock) PendingStep() time.Duration { return c.median.Sub(c.accepted) }
 // Age returns the time since the realm clock started or last stepped.
 func (c *Clock) Age() time.Duration { return c.monotonic - c.acceptedSince }
 
+// LastStep returns the size of the step that Age counts from, or 0 if any part of that may be an outage.
+func (c *Clock) LastStep() time.Duration { return c.lastStep }
+
 // IsUnconfirmed reports whether the realm clock has skipped an apparent outage that may be a clock error.
 func (c *Clock) IsUnconfirmed() bool { return c.isProvisional && c.accepted != c.lowerBound }
 
@@ -113,9 +115,8 @@ func (c *Clock) Start(lastLogTime time.Time, gap Gap) {
 	c.lowerBound, c.acceptedSince = NewOffset(lastLogTime, c.monotonic), c.monotonic
 	c.accepted = c.lowerBound
 	gapMicros := Offset(gap.To - gap.From)
-	followsRestore := gap.IsRestore && c.median.Sub(c.lowerBound) <= maxPlausibleOutage
-	if gap.isRecent(lastLogTime.UnixMicro(), c.stepDelay) && (followsRestore || c.isWithinOutage(maxPlausibleOutage-gapMicros.Sub(0))) {
-		c.lowerBound, c.isRestored = c.lowerBound-gapMicros, gap.IsRestore
+	if gap.isRecent(lastLogTime.UnixMicro(), c.stepDelay) && c.isWithinOutage(maxPlausibleOutage-gapMicros.Sub(0)) {
+		c.lowerBound -= gapMicros
 	}
 	c.Update(c.monotonic, c.median)
 }
@@ -128,30 +129,14 @@ func (c *Clock) Update(monotonic time.Duration, median Offset) {
 	c.monotonic, c.median = monotonic, median
 	switch {
 	case !c.isRunning || !c.isProvisional && median.agreesWith(c.accepted) || c.isMedianConfirmed():
-		c.isProvisional = false
 		c.accept(median)
-	case c.isProvisional && c.isOutagePlausible() && c.countVotes() >= 0:
+		c.isProvisional = false
+	case c.isProvisional && c.isWithinOutage(maxPlausibleOutage) && c.countVotes() >= 0:
 		c.accept(median)
 	case c.isProvisional && !c.isSet(median):
 		// A reset of the system clocks says nothing against their earlier reading.
 	case c.isProvisional:
-		if c.isRestored && c.countVotes() < 0 {
-			c.raiseLowerBound()
-		}
 		c.accept(c.lowerBound)
-	}
-}
-
-// raiseLowerBound moves lowerBound to the earliest linked clock that is not behind it, so that each of those keeps its vote.
-func (c *Clock) raiseLowerBound() {
-	earliest := c.median
-	for _, sample := range c.linked {
-		if c.monotonic-sample.receivedAt <= linkedSampleTimeout && c.isPossible(sample.offset) {
-			earliest = min(earliest, sample.offset)
-		}
-	}
-	if earliest < c.median {
-		c.lowerBound = max(c.lowerBound, earliest)
 	}
 }
 
@@ -162,6 +147,10 @@ func (c *Clock) isPossible(linked Offset) bool {
 func (c *Clock) accept(next Offset) {
 	if !next.agreesWith(c.accepted) {
 		c.acceptedSince = c.monotonic
+		c.lastStep = 0
+		if c.isRunning && !c.isProvisional {
+			c.lastStep = next.Sub(c.accepted)
+		}
 	}
 	c.accepted = next
 }
@@ -172,10 +161,6 @@ func (c *Clock) isSet(clock Offset) bool { return clock.Read(c.monotonic).Year()
 func (c *Clock) isWithinOutage(limit time.Duration) bool {
 	outage := c.median.Sub(c.lowerBound)
 	return -api.ClockTolerance <= outage && outage <= limit
-}
-
-func (c *Clock) isOutagePlausible() bool {
-	return c.isWithinOutage(maxPlausibleOutage) || c.isRestored && c.median > c.lowerBound
 }
 
 func (c *Clock) isMedianConfirmed() bool {
@@ -218,9 +203,10 @@ func (c *Clock) ObserveLinked(realm string, reading time.Time, monotonic time.Du
 type Report struct {
 	Micros int64         `json:"us"`
 	Age    time.Duration `json:"age"`
+	// Step is Clock.LastStep. A node of format version 2 ignores and omits it.
+	Step time.Duration `json:"step,omitempty"`
 	// LowerBoundMicros is set for a provisional clock.
 	LowerBoundMicros *int64 `json:"lower_bound_us,omitempty"`
-	IsRestored       bool   `json:"restored,omitempty"`
 	// NeedsLinked is set while the clock awaits a confirmation. The receiver then fills Linked in its own reports.
 	NeedsLinked bool           `json:"needs_linked,omitempty"`
 	Linked      []LinkedReport `json:"linked,omitempty"`
@@ -241,12 +227,12 @@ func (c *Clock) BuildReport() *Report {
 	if !c.isRunning {
 		return nil
 	}
-	report := &Report{Micros: c.accepted.Read(c.monotonic).UnixMicro(), Age: c.Age(), NeedsLinked: c.isProvisional || c.median != c.accepted}
+	report := &Report{Micros: c.accepted.Read(c.monotonic).UnixMicro(), Age: c.Age(), Step: c.lastStep, NeedsLinked: c.isProvisional || c.median != c.accepted}
 	if report.NeedsLinked {
 		report.MedianMicros, report.MedianAge = c.median.Read(c.monotonic).UnixMicro(), c.monotonic-c.medianSince
 	}
 	if c.isProvisional {
-		report.LowerBoundMicros, report.IsRestored = new(c.lowerBound.Read(c.monotonic).UnixMicro()), c.isRestored
+		report.LowerBoundMicros = new(c.lowerBound.Read(c.monotonic).UnixMicro())
 	}
 	if !report.NeedsLinked && c.monotonic >= c.reportsLinkedUntil {
 		return report
@@ -278,10 +264,11 @@ func (c *Clock) MergeLinked(report *Report, monotonic time.Duration) {
 func (c *Clock) Adopt(report *Report, monotonic time.Duration) {
 	c.isRunning, c.isProvisional = true, report.LowerBoundMicros != nil
 	c.accepted, c.acceptedSince = NewOffset(time.UnixMicro(report.Micros), monotonic), monotonic-report.Age
+	c.lastStep = report.Step
 	if report.MedianAge > 0 && NewOffset(time.UnixMicro(report.MedianMicros), monotonic).agreesWith(c.median) {
 		c.medianSince = min(c.medianSince, monotonic-report.MedianAge)
 	}
 	if c.isProvisional {
-		c.lowerBound, c.isRestored = NewOffset(time.UnixMicro(*report.LowerBoundMicros), monotonic), report.IsRestored
+		c.lowerBound = NewOffset(time.UnixMicro(*report.LowerBoundMicros), monotonic)
 	}
 }

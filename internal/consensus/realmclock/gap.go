@@ -9,22 +9,19 @@ import "time"
 type Gap struct {
 	From int64 `json:"from_us"`
 	To   int64 `json:"to_us"`
-	// IsRestore means that From is the last commit time that a restore has kept.
-	IsRestore bool `json:"restore,omitempty"`
 }
 
-// ChooseRestoredTime returns the arguments of Clock.Start for a restored realm. With a gap after lastCommitTime,
-// linked realms can contradict systemTime. A later commit time is no lower bound: it may stem from a corrected error.
-func ChooseRestoredTime(lastCommitTime, systemTime time.Time, hasLinks bool) (time.Time, Gap) {
-	switch {
-	case lastCommitTime.Year() < minPlausibleYear:
-	case systemTime.Year() < minPlausibleYear:
-		return lastCommitTime, Gap{}
-	case hasLinks && systemTime.Sub(lastCommitTime) > maxUnquestionedOutage:
-		return systemTime, Gap{From: lastCommitTime.UnixMicro(), To: systemTime.UnixMicro(), IsRestore: true}
+// ChooseRestoredTime returns the first time in the log of a restored realm: systemTime, unless that is not set.
+// A later lastCommitTime is no lower bound, because it may stem from a corrected error.
+func ChooseRestoredTime(lastCommitTime, systemTime time.Time) time.Time {
+	if systemTime.Year() < minPlausibleYear && lastCommitTime.Year() >= minPlausibleYear {
+		return lastCommitTime
 	}
-	return systemTime, Gap{}
+	return systemTime
 }
+
+// IsContradiction reports whether a restore must ask the operator about a linked realm whose clock differs by offset.
+func IsContradiction(offset time.Duration) bool { return offset.Abs() > maxUnquestionedOutage }
 
 // isRecent reports whether the log, which ends at lastMicros, has continued for less than stepDelay after g.
 func (g Gap) isRecent(lastMicros int64, stepDelay time.Duration) bool {

@@ -56,6 +56,8 @@ type Answer struct {
 	SuffixDamage Damage `json:"suffix_damage,omitempty"`
 	// HasOnlyVoteFloor means that the node has lost its log, although it votes and so does not set FlagDamaged.
 	HasOnlyVoteFloor bool `json:"has_only_vote_floor,omitempty"`
+	// IsAdopted means that an operator has declared the copied directories of the realm to be its latest.
+	IsAdopted bool `json:"is_adopted,omitempty"`
 	// IsTaskStalled asks the leader for an optional Snapshot.
 	IsTaskStalled bool `json:"is_task_stalled,omitempty"`
 	// IsBelowReserve means that the node refuses appends for lack of free space.

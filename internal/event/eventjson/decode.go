@@ -70,6 +70,11 @@ func (d *decoder) readStreamAppend(stream string) api.StreamAppend {
 			if err := part.ExpectedHistory.UnmarshalText([]byte(d.readString())); d.err == nil {
 				d.err = err
 			}
+		case "on_duplicate":
+			var err error
+			if part.SkipDuplicates, err = api.ParseOnDuplicate(d.readString()); d.err == nil {
+				d.err = err
+			}
 		case "events":
 			d.readArray(func() { part.Events = append(part.Events, d.readEvent()) })
 		case "seal":

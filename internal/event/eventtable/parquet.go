@@ -22,10 +22,14 @@ type parquetWriter struct {
 
 // NewParquetWriter returns the Writer of a Parquet file with zstd compression.
 func NewParquetWriter(output io.Writer) Writer {
-	options := []parquet.WriterOption{parquet.Compression(&zstd.Codec{Level: zstd.SpeedFastest})}
-	// Bounds would copy whole payloads into the footer.
+	options := []parquet.WriterOption{
+		parquet.Compression(&zstd.Codec{Level: zstd.SpeedFastest}),
+		// fastparquet cannot read the library's default, DELTA_LENGTH_BYTE_ARRAY.
+		parquet.DefaultEncodingFor(parquet.ByteArray, &parquet.Plain),
+	}
+	// Bounds and statistics would copy whole payloads, uncompressed, into the footer and the page headers.
 	for _, column := range []string{"data", "data_base64", "metadata", "metadata_base64"} {
-		options = append(options, parquet.SkipPageBounds(column))
+		options = append(options, parquet.SkipPageBounds(column), parquet.SkipPageStatistics(column))
 	}
 	return &parquetWriter{file: parquet.NewGenericWriter[row](output, options...)}
 }

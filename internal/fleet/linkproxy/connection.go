@@ -20,28 +20,27 @@ type connection struct {
 	stopDelivery context.CancelFunc
 
 	mutex   sync.Mutex
-	sockets []*net.TCPConn
+	sockets []net.Conn
 	isReset bool
 }
 
-func newConnection(node string, client *net.TCPConn) *connection {
+func newConnection(node string, client net.Conn) *connection {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &connection{node: node, delivering: ctx, stopDelivery: cancel, sockets: []*net.TCPConn{client}}
+	return &connection{node: node, delivering: ctx, stopDelivery: cancel, sockets: []net.Conn{client}}
 }
 
 // serve connects client to target and returns when both have closed or the connection is reset.
-func (c *connection) serve(client *net.TCPConn, target string, upload, download *shaper) {
+func (c *connection) serve(client net.Conn, target string, upload, download *shaper) {
 	defer c.stopDelivery()
 	if !c.waitForHandshake(client, upload) || !c.waitForHandshake(client, download) {
 		c.reset()
 		return
 	}
-	socket, err := new(net.Dialer).DialContext(c.delivering, "tcp", target)
+	server, err := new(net.Dialer).DialContext(c.delivering, "tcp", target)
 	if err != nil {
 		c.reset()
 		return
 	}
-	server := socket.(*net.TCPConn)
 	c.addSocket(server)
 	var downloader sync.WaitGroup
 	downloader.Go((&pipe{connection: c, source: server, destination: client, forward: download, reverse: upload}).run)
@@ -53,7 +52,7 @@ func (c *connection) serve(client *net.TCPConn, target string, upload, download 
 
 // waitForHandshake delays the connection by one leg of the TCP handshake. It
 // returns false if the dialer closed its socket during a blackhole.
-func (c *connection) waitForHandshake(client *net.TCPConn, direction *shaper) bool {
+func (c *connection) waitForHandshake(client net.Conn, direction *shaper) bool {
 	arrival := direction.scheduleSegment(0).arrival
 	for {
 		ctx, cancel := context.WithTimeout(c.delivering, hangupPollInterval)
@@ -65,7 +64,12 @@ func (c *connection) waitForHandshake(client *net.TCPConn, direction *shaper) bo
 	}
 }
 
-func isClosedByPeer(socket *net.TCPConn) bool {
+func isClosedByPeer(conn net.Conn) bool {
+	socket, isTCP := conn.(*net.TCPConn)
+	if !isTCP {
+		// A net.Pipe reports that its other end is closed even if the deadline is unchanged.
+		return conn.SetDeadline(time.Time{}) != nil
+	}
 	raw, err := socket.SyscallConn()
 	if err != nil {
 		return true
@@ -77,7 +81,7 @@ func isClosedByPeer(socket *net.TCPConn) bool {
 	return err != nil || readyCount > 0
 }
 
-func (c *connection) addSocket(socket *net.TCPConn) {
+func (c *connection) addSocket(socket net.Conn) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.sockets = append(c.sockets, socket)
@@ -110,7 +114,17 @@ func (c *connection) expire() {
 	}
 }
 
-func resetSocket(socket *net.TCPConn) {
-	_ = socket.SetLinger(0)
-	_ = socket.Close()
+func resetSocket(conn net.Conn) {
+	if socket, isTCP := conn.(*net.TCPConn); isTCP {
+		_ = socket.SetLinger(0)
+	}
+	_ = conn.Close()
+}
+
+// closeWrite passes on the end of a byte stream. A net.Pipe has no half-close.
+func closeWrite(conn net.Conn) error {
+	if socket, isTCP := conn.(*net.TCPConn); isTCP {
+		return socket.CloseWrite()
+	}
+	return conn.Close()
 }

@@ -60,6 +60,14 @@ func (l *Link) AddRoute(node, target string) (address string, err error) {
 	return listener.Addr().String(), nil
 }
 
+// Dial returns a connection of node through the link to target. Its near end is in memory, so it
+// needs one socket instead of three. On a cut link, its first read or write fails.
+func (l *Link) Dial(node, target string) net.Conn {
+	near, far := net.Pipe()
+	l.startConnection(far, node, target)
+	return near
+}
+
 func (l *Link) acceptConnections(listener *net.TCPListener, node, target string) {
 	for {
 		client, err := listener.AcceptTCP()
@@ -75,7 +83,7 @@ func (l *Link) acceptConnections(listener *net.TCPListener, node, target string)
 	}
 }
 
-func (l *Link) startConnection(client *net.TCPConn, node, target string) {
+func (l *Link) startConnection(client net.Conn, node, target string) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.isClosed || l.settings.isCutFor(node) {

@@ -17,6 +17,10 @@ const (
 	maxInFlightSegments = 1 << 16
 )
 
+// memorySegmentBytes is one full TLS record, which its receiver cannot use in part. Segments of one packet would
+// cost a process with thousands of links ten times the timers and writes.
+const memorySegmentBytes = 16<<10 + 22
+
 var bufferPool = sync.Pool{New: func() any { return new([maxSegmentBytes]byte) }}
 
 // segment is data, or the end of the source's byte stream.
@@ -31,7 +35,7 @@ type segment struct {
 // goroutine and no buffer. A second goroutine exists while segments are delayed.
 type pipe struct {
 	connection          *connection
-	source, destination *net.TCPConn
+	source, destination net.Conn
 	forward, reverse    *shaper
 
 	dequeued      notify.Broadcaster
@@ -44,11 +48,34 @@ type pipe struct {
 // run returns when the source has ended and everything in flight has been delivered or dropped.
 func (p *pipe) run() {
 	defer p.drainer.Wait()
-	socket, err := p.source.SyscallConn()
+	if source, isTCP := p.source.(*net.TCPConn); isTCP {
+		p.sendSegment(segment{readError: p.forwardSocket(source)})
+	} else {
+		p.sendSegment(segment{readError: p.forwardMemory()})
+	}
+}
+
+// forwardSocket returns the error that ends source.
+func (p *pipe) forwardSocket(source *net.TCPConn) error {
+	socket, err := source.SyscallConn()
 	for err == nil {
 		err = p.forwardSegment(socket)
 	}
-	p.sendSegment(segment{readError: err})
+	return err
+}
+
+// forwardMemory is forwardSocket for a connection from Link.Dial.
+func (p *pipe) forwardMemory() error {
+	buffer := make([]byte, memorySegmentBytes)
+	for {
+		byteCount, err := p.source.Read(buffer)
+		if err != nil {
+			return err
+		}
+		if byteCount > 0 {
+			p.sendSegment(segment{data: buffer[:byteCount]})
+		}
+	}
 }
 
 // forwardSegment reads once from socket. It holds a buffer only while data is available.
@@ -144,7 +171,7 @@ func (p *pipe) deliverSegment(next segment) {
 	}
 	switch {
 	case errors.Is(next.readError, io.EOF):
-		_ = p.destination.CloseWrite()
+		_ = closeWrite(p.destination)
 	case next.readError != nil:
 		p.connection.reset()
 	default:

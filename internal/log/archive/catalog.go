@@ -4,7 +4,8 @@
 //
 //	manifests/  Numbered. The conditional creation of the next one commits objects, and fences other writers.
 //	segments/   Indexed segments and catalog pages. Once committed, they are never deleted.
-//	temporary/  Pieces, which have the events after the last segment, and stream tables. Later ones replace them.
+//	temporary/  Pieces, which have the events after the last segment, bundles of them, and stream tables. Later ones replace them.
+//	tail/       The events of the own log that follow the last restore point. Later points replace them.
 //
 // Nodes read, and delete locally, only what is in segments. So no deletion in the store can lose an event or fail a read.
 package archive
@@ -22,7 +23,9 @@ import (
 
 const (
 	formatVersion = 1
-	catalogFanout = 64
+	// bundleFormatVersion is that of a manifest with a bundled piece.
+	bundleFormatVersion = 2
+	catalogFanout       = 64
 	// pageSuffix turns the key of a segment into that of the catalog page that ends with it.
 	pageSuffix = ".catalog"
 )
@@ -48,6 +51,8 @@ type Entry struct {
 	Age time.Duration
 	// level is above 0 if the entry stands for all segments in its range, and Key is that of the last.
 	level byte
+	// offset is the start of a piece of bundledPieceLevel in its object.
+	offset int64
 }
 
 // extendPage returns the page of segment, which follows those of previous.
@@ -55,6 +60,9 @@ func extendPage(previous []Entry, segment Entry) []Entry {
 	page := slices.Clone(previous)
 	for start := len(page) - catalogFanout; start >= 0 && page[start].level == page[len(page)-1].level; start = len(page) - catalogFanout {
 		combined := page[len(page)-1]
+		if combined.level >= keptCatalogLevel {
+			break
+		}
 		combined.After = page[start].After
 		combined.level++
 		page = append(page[:start], combined)
@@ -76,7 +84,7 @@ func decodePage(data []byte) ([]Entry, error) {
 }
 
 func decodeEnvelope[Value any](data []byte, read func(*bincodec.Reader) Value) (value Value, _ error) {
-	payload, err := bincodec.DecodeEnvelope(data, formatVersion)
+	payload, err := bincodec.DecodeEnvelope(data, bundleFormatVersion)
 	if err != nil {
 		return value, err
 	}
@@ -94,13 +102,20 @@ func appendNumbers(buffer []byte, numbers ...int64) []byte {
 
 func appendEntry(buffer []byte, entry Entry) []byte {
 	buffer = event.AppendMark(event.AppendMark(bincodec.AppendBytes(append(buffer, entry.level), entry.Key), entry.After), entry.End)
-	return appendNumbers(buffer, entry.Bytes, entry.TailBytes, int64(entry.Age))
+	buffer = appendNumbers(buffer, entry.Bytes, entry.TailBytes, int64(entry.Age))
+	if entry.level == bundledPieceLevel {
+		buffer = appendNumbers(buffer, entry.offset)
+	}
+	return buffer
 }
 
 func readEntry(reader *bincodec.Reader) (entry Entry) {
 	entry.level, entry.Key = reader.Byte(), reader.Text()
 	entry.After, entry.End = event.ReadMark(reader), event.ReadMark(reader)
 	entry.Bytes, entry.TailBytes, entry.Age = reader.Varint(), reader.Varint(), time.Duration(reader.Varint())
+	if entry.level == bundledPieceLevel {
+		entry.offset = reader.Varint()
+	}
 	return entry
 }
 

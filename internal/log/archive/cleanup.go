@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -19,9 +20,10 @@ func keepLast[Item any](items []Item, count int) []Item {
 
 // Clean deletes the objects that no manifest can commit any more, and those that had been replaced at the previous call.
 // The interval between calls is thus the time that a reader of an earlier manifest has. It is also safe after this Writer was fenced.
+// If ctx ends it, the next call continues.
 func (w *Writer) Clean(ctx context.Context) error {
 	epochs := w.committed.epochs
-	w.deleteAbandonedUploads()
+	w.deleteAbandonedUploads(ctx)
 	for index := 1; index < len(epochs); index++ {
 		// The first manifest of an epoch has the sequence at which the objects of the previous epoch start to be orphans.
 		err := w.deleteObjects(ctx, epochs[index-1].formatPrefix(), w.directory+epochs[index-1].formatSegmentPrefix(epochs[index].firstSequence), func(string) bool { return true })
@@ -35,7 +37,7 @@ func (w *Writer) Clean(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	w.isManifestLost = !hasCommitted
+	w.isPointOutdated = w.isPointOutdated || !hasCommitted
 	if hasCommitted {
 		if err := w.dropLostPieces(ctx); err != nil {
 			return err
@@ -53,15 +55,18 @@ func (w *Writer) Clean(ctx context.Context) error {
 }
 
 // deleteAbandonedUploads searches the directories to which the writers of earlier epochs may have been writing when they ended.
-func (w *Writer) deleteAbandonedUploads() {
+func (w *Writer) deleteAbandonedUploads(ctx context.Context) {
 	cleaner, canClean := w.store.objects.(objectstore.UploadCleaner)
 	if !canClean {
 		return
 	}
-	cleaner.DeleteAbandonedUploads(w.formatManifestKey(0))
-	cleaner.DeleteAbandonedUploads(w.directory + temporaryDirectory + formatSequence(0))
+	ctx, cancel := limitRequest(ctx, 0)
+	defer cancel()
+	cleaner.DeleteAbandonedUploads(ctx, w.formatManifestKey(0))
+	cleaner.DeleteAbandonedUploads(ctx, w.directory+tailDirectory+formatSequence(0))
+	cleaner.DeleteAbandonedUploads(ctx, w.directory+temporaryDirectory+formatSequence(0))
 	for epochs := w.committed.epochs; len(epochs) > 1; epochs = epochs[1:] {
-		cleaner.DeleteAbandonedUploads(w.directory + epochs[0].formatSegmentPrefix(epochs[1].firstSequence))
+		cleaner.DeleteAbandonedUploads(ctx, w.directory+epochs[0].formatSegmentPrefix(epochs[1].firstSequence))
 	}
 }
 
@@ -95,15 +100,30 @@ func (w *Writer) deleteReplacedObjects(ctx context.Context) error {
 			return err
 		}
 	}
-	return nil
+	ownEnd := FindLog(w.cleanupManifest.point.Logs, w.config.Realm).End().Position
+	return w.deleteObjects(ctx, tailDirectory, "", func(key string) bool {
+		object, isValid := parseTailKey(key)
+		return isValid && object.last <= ownEnd
+	})
 }
 
 func (w *Writer) deleteObjects(ctx context.Context, prefix, after string, isGarbage func(key string) bool) error {
-	keys, err := w.store.listKeys(ctx, w.directory+prefix, after, unlimitedKeys)
-	for _, key := range keys {
-		if err == nil && isGarbage(key) {
-			err = w.store.delete(ctx, key)
+	var garbageKeys []string
+	deleteGarbage := func() error {
+		defer func() { garbageKeys = nil }()
+		return w.store.delete(ctx, garbageKeys...)
+	}
+	err := w.store.visitKeys(ctx, w.directory+prefix, after, func(key string) error {
+		if isGarbage(key) {
+			garbageKeys = append(garbageKeys, key)
 		}
+		if len(garbageKeys) < maxDeletedKeys {
+			return nil
+		}
+		return deleteGarbage()
+	})
+	if len(garbageKeys) > 0 {
+		err = cmp.Or(err, deleteGarbage())
 	}
 	return err
 }

@@ -16,8 +16,8 @@ func newDamagedFixture(t *testing.T, eventCount int) *fixture {
 	t.Parallel()
 	f := newSensorFixture(t, eventCount)
 	writer := f.newWriter()
-	require.NoError(t, errors.Join(f.tryArchive(writer, 10), f.tryArchive(writer, 600)))
-	f.inherited, f.archivedHistory = f.loadPoint().Catalog, testHistory
+	require.NoError(t, f.tryArchive(writer, 10))
+	f.archiveAndRecord(writer, 600)
 	require.NoError(t, f.store.Replace(t.Context(), slices.Max(f.listKeys(manifestsDirectory)), []byte("damaged")))
 	return f
 }

@@ -73,7 +73,7 @@ func (l Locator) FindStream(stream string, maxVersion api.Version, limit api.Pos
 			return false
 		})
 	}
-	if !isCovered || isLost(err) {
+	if !isCovered || isTableLost(err) {
 		return limit, limit, nil
 	}
 	return first, last, err
@@ -92,7 +92,7 @@ func (l Locator) ListStreams(prefix, after string, count int, limit api.Position
 			return hasPrefix && len(names) < maxCount
 		})
 	}
-	if isLost(err) {
+	if isTableLost(err) {
 		return nil, false, nil
 	}
 	return names, isCovered, err
@@ -118,7 +118,7 @@ func (l Locator) FindPrefixStart(prefix string, first, last api.Position) (api.P
 			recordCount++
 			return start > first && recordCount <= maxPrefixRecords
 		})
-		if isLost(err) || recordCount > maxPrefixRecords {
+		if isTableLost(err) || recordCount > maxPrefixRecords {
 			break
 		} else if err != nil {
 			return first, err

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -12,6 +13,7 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/log/eventlog"
 	"github.com/kolvana/realmlog/internal/log/eventlog/eventlogtest"
 	"github.com/kolvana/realmlog/internal/log/indexedlog"
 	"github.com/kolvana/realmlog/internal/objectstore/objectstoretest"
@@ -29,10 +31,13 @@ type fixture struct {
 	history      api.HistoryID
 	inherited    Catalog
 	segmentBytes int64
-	// archivedHistory is Snapshot.ArchivedHistory.
-	archivedHistory api.HistoryID
-	// recorded is Source.Recorded.
-	recorded event.Mark
+	record       Record
+	// source, unless nil, replaces log as Source.Events. It lacks the events up to deleted.
+	source  *eventlog.Log
+	deleted event.Mark
+	gaps    []Gap
+	// copyAfter, unless negative, is the position after which another realm supplies the events.
+	copyAfter int
 	// logName is the Source.Name of tryArchive.
 	logName string
 }
@@ -41,7 +46,7 @@ func newFixture(t testing.TB, events []api.Event) *fixture {
 	log, err := indexedlog.Open(vfs.NewMemory(), "/log", indexedlog.Options{})
 	require.NoError(t, err)
 	require.NoError(t, log.Append(events))
-	return &fixture{t: t, store: new(objectstoretest.Memory), log: log, events: events, history: testHistory, segmentBytes: 1, logName: "site.0"}
+	return &fixture{t: t, store: new(objectstoretest.Memory), log: log, events: events, history: testHistory, segmentBytes: 1, logName: "site.0", copyAfter: -1}
 }
 
 func newSensorFixture(t testing.TB, eventCount int) *fixture {
@@ -61,15 +66,75 @@ func (f *fixture) newWriter() *Writer {
 	})
 }
 
-func (f *fixture) tryArchive(writer *Writer, end api.Position) error {
+func (f *fixture) buildSnapshot(end api.Position) Snapshot {
 	mark, err := f.log.MarkAt(end)
 	require.NoError(f.t, err)
-	_, err = writer.Archive(f.t.Context(), Snapshot{
-		Sources:         []Source{{Name: f.logName, Events: f.log.EventLog(), End: mark, IsIndexed: true, Inherited: f.inherited, Recorded: f.recorded}},
-		ArchivedHistory: f.archivedHistory,
-		EncodeState:     func([]Log) []byte { return nil }, IsStateChanged: func([]byte) bool { return false },
-	})
+	source := Source{
+		Name: f.logName, Events: cmp.Or(f.source, f.log.EventLog()), End: mark, IsIndexed: true,
+		Inherited: f.inherited, Deleted: f.deleted, Gaps: f.gaps, HasNoOtherSource: f.logName == "hq", ReadCopy: f.readCopy,
+	}
+	return Snapshot{Sources: []Source{source}, Record: f.record, EncodeState: func([]Log) []byte { return nil }, IsStateChanged: func([]byte) bool { return false }}
+}
+
+func (f *fixture) readCopy(_ context.Context, _ event.Mark, positions eventlog.Range, maxBytes int) ([]byte, error) {
+	if f.copyAfter < 0 || positions.First <= api.Position(f.copyAfter) {
+		return nil, errInjected
+	}
+	blocks, _, err := f.log.Export(nil, positions, maxBytes)
+	return blocks, err
+}
+
+func (f *fixture) tryArchive(writer *Writer, end api.Position) error {
+	_, err := writer.Archive(f.t.Context(), f.buildSnapshot(end))
 	return err
+}
+
+// archiveAndRecord uploads the events up to end, and records the result as a realm does.
+func (f *fixture) archiveAndRecord(writer *Writer, end api.Position) Log {
+	require.NoError(f.t, f.tryArchive(writer, end))
+	archived := f.loadPoint()
+	f.inherited = archived.Catalog
+	f.gaps = writer.ListGaps(f.logName)
+	f.record = Record{Identity: writer.Identity(), History: f.history}
+	return archived
+}
+
+// deleteLocalEvents deletes the events up to the block boundary at or before position floor.
+func (f *fixture) deleteLocalEvents(floor api.Position) {
+	var err error
+	f.deleted, err = f.log.EventLog().FindBlockBoundary(floor)
+	require.NoError(f.t, err)
+	f.source, err = openMemoryLog(f.deleted)
+	require.NoError(f.t, errors.Join(err, f.source.Append(f.events[f.deleted.Position:])))
+}
+
+// repairAndRecord accepts the store, declares what is lost, and uploads the events up to end.
+func (f *fixture) repairAndRecord(end api.Position) Log {
+	writer := f.newWriter()
+	_, err := writer.Repair(f.t.Context(), f.buildSnapshot(end), RepairOptions{AcceptsStore: true, DeclaresLoss: true})
+	require.NoError(f.t, err)
+	return f.archiveAndRecord(writer, end)
+}
+
+func (f *fixture) deleteSegmentAndPage(key string) {
+	require.NoError(f.t, errors.Join(f.store.Delete(f.t.Context(), key), f.store.Delete(f.t.Context(), key+pageSuffix)))
+}
+
+// copyObjects returns a store with the objects whose keys contain substring.
+func (f *fixture) copyObjects(substring string) *objectstoretest.Memory {
+	copied := new(objectstoretest.Memory)
+	f.copyObjectsTo(copied, substring)
+	return copied
+}
+
+func (f *fixture) copyObjectsTo(target *objectstoretest.Memory, substring string) {
+	for object, err := range f.store.List(f.t.Context(), "", "") {
+		require.NoError(f.t, err)
+		if strings.Contains(object.Key, substring) {
+			content, err := f.store.Read(f.t.Context(), object.Key)
+			require.NoError(f.t, errors.Join(err, target.Replace(f.t.Context(), object.Key, content)))
+		}
+	}
 }
 
 func (f *fixture) archiveAndClean(writer *Writer, end api.Position) Log {
@@ -80,7 +145,7 @@ func (f *fixture) archiveAndClean(writer *Writer, end api.Position) Log {
 func (f *fixture) loadPoint() Log {
 	point, err := f.newReader(0, false).LoadPoint(f.t.Context(), "hq", f.history)
 	require.NoError(f.t, err)
-	return FindLog(point.Logs, "site.0")
+	return FindLog(point.Logs, f.logName)
 }
 
 // requireRestorable checks that the latest point has exactly the events up to end, and returns the count of its objects.

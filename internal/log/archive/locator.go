@@ -24,6 +24,10 @@ func (l Locator) End() api.Position { return l.log.End().Position }
 
 // Locate implements indexedlog.Locator. A piece has no index.
 func (l Locator) Locate(position api.Position) (eventlog.Range, indexedlog.SegmentReader, error) {
+	if position <= l.log.Catalog.End.Position {
+		segment, err := l.reader.findUsedSegment(l.log.Catalog, position)
+		return segment.used.Range(), segmentReader{Locator: l, entry: segment.Entry}, err
+	}
 	entry, err := l.findEntry(position)
 	return entry.Range(), segmentReader{Locator: l, entry: entry}, err
 }
@@ -49,7 +53,7 @@ type segmentReader struct {
 }
 
 func (r *Reader) openSegment(entry Entry) (*indexedlog.SegmentFile, error) {
-	return loadCached(r, cacheKey{object: entry.Key}, func() (*indexedlog.SegmentFile, int64, error) {
+	return loadCached(r, cacheKey{object: entry.Key, offset: entry.offset}, func() (*indexedlog.SegmentFile, int64, error) {
 		file, err := r.resources.OpenSegment(objectFile{reader: r, entry: entry}, entry.SegmentInfo)
 		return file, blockTableFactor * entry.TailBytes, err
 	})

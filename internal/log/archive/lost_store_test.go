@@ -101,10 +101,12 @@ func TestNoManifestRefersToObjectsThatWereWrittenToAnEmptyMountPoint(t *testing.
 func TestNewArchiveWithLargerSegmentsReachesTheEndOfTheLostCatalog(t *testing.T) {
 	t.Parallel()
 	f := newSensorFixture(t, 1100)
-	f.inherited = f.archiveAndClean(f.newWriter(), 1100).Catalog
+	f.archiveAndRecord(f.newWriter(), 1100)
 	require.NotZero(t, f.inherited.End.Position)
 	f.store, f.segmentBytes = new(objectstoretest.Memory), 16<<20
-	require.Equal(t, f.inherited.End, f.archiveAndClean(f.newWriter(), 1100).Catalog.End)
+	lostEnd := f.inherited.End
+	require.Equal(t, lostEnd, f.repairAndRecord(1100).Catalog.End)
+	f.archiveAndClean(f.newWriter(), 1100)
 	f.requireNoGarbage(1100)
 }
 

@@ -1,12 +1,15 @@
 package archive
 
 import (
-	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
+	"path"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/kolvana/realmlog/api"
@@ -18,6 +21,7 @@ const (
 	manifestsDirectory = "manifests/"
 	segmentsDirectory  = "segments/"
 	temporaryDirectory = "temporary/"
+	tailDirectory      = "tail/"
 )
 
 // Log lists the objects of one log.
@@ -51,11 +55,25 @@ func FindLog(logs []Log, name string) Log {
 	return Log{Name: name}
 }
 
+// mapLogs returns logs by name, for a caller that would call FindLog for each.
+func mapLogs(logs []Log) map[string]Log {
+	byName := make(map[string]Log, len(logs))
+	for _, log := range logs {
+		byName[log.Name] = log
+	}
+	return byName
+}
+
 // epoch is the time in which one Writer commits.
 type epoch struct {
 	firstSequence uint64
 	// writerID is random, so no two epochs share a key, even if manifests were lost.
 	writerID string
+}
+
+// newEpoch returns the epoch that starts with the successor of latest.
+func newEpoch(latest manifest) epoch {
+	return epoch{firstSequence: latest.sequence + 1, writerID: rand.Text()[:12]}
 }
 
 type manifest struct {
@@ -105,7 +123,11 @@ func readLog(reader *bincodec.Reader) Log {
 func (m manifest) encode() []byte {
 	buffer := bincodec.AppendList(binary.AppendUvarint(nil, m.sequence), m.epochs, appendEpoch)
 	buffer = bincodec.AppendList(bincodec.AppendList(buffer, m.logs, appendLog), m.point.Logs, appendLog)
-	return bincodec.EncodeEnvelope(formatVersion, bincodec.AppendBytes(buffer, m.point.State))
+	version := byte(formatVersion)
+	if slices.ContainsFunc(m.logs, hasBundledPiece) || slices.ContainsFunc(m.point.Logs, hasBundledPiece) {
+		version = bundleFormatVersion
+	}
+	return bincodec.EncodeEnvelope(version, bincodec.AppendBytes(buffer, m.point.State))
 }
 
 func readManifest(reader *bincodec.Reader) (m manifest) {
@@ -114,18 +136,50 @@ func readManifest(reader *bincodec.Reader) (m manifest) {
 	return m
 }
 
-// findLatestManifest returns the key of the last manifest in directory, or "".
-func (r *Reader) findLatestManifest(ctx context.Context, directory string) (string, error) {
-	keys, err := r.store.listKeys(ctx, directory+manifestsDirectory, "", unlimitedKeys)
-	if len(keys) == 0 {
-		return "", err
-	}
-	return keys[len(keys)-1], err
+// listManifests returns the keys of up to maxCount manifests in directory, from firstSequence on.
+// A replica of a bucket can keep every earlier one.
+func (r *Reader) listManifests(ctx context.Context, directory string, firstSequence uint64, maxCount int) ([]string, error) {
+	prefix := directory + manifestsDirectory
+	return r.store.listPage(ctx, prefix, prefix+formatSequence(max(firstSequence, 1)-1), maxCount)
 }
 
-// loadManifest returns the zero manifest if directory has none.
-func (r *Reader) loadManifest(ctx context.Context, directory string) (manifest, error) {
-	key, err := r.findLatestManifest(ctx, directory)
+func parseManifestSequence(key string) (uint64, error) {
+	sequence, err := strconv.ParseUint(path.Base(key), 10, 64)
+	if err != nil {
+		return 0, fmt.Errorf("object %s is no manifest; delete it", key)
+	}
+	return sequence, nil
+}
+
+// findLatestManifest returns the key of the last manifest in directory from firstSequence on, or "".
+// It doubles the start of its listings, and then bisects, until one of them has the last key.
+func (r *Reader) findLatestManifest(ctx context.Context, directory string, firstSequence uint64) (string, error) {
+	// Sequence low exists, and a listing has found none from high on.
+	low, high := firstSequence, uint64(math.MaxUint64)
+	for probe := low; ; {
+		keys, err := r.listManifests(ctx, directory, probe, listingPageKeys)
+		switch {
+		case err != nil || len(keys) == 0 && probe == low:
+			return "", err
+		case len(keys) == 0:
+			high = probe
+		case len(keys) < listingPageKeys:
+			return keys[len(keys)-1], nil
+		default:
+			if low, err = parseManifestSequence(keys[len(keys)-1]); err != nil {
+				return "", err
+			}
+		}
+		probe = low
+		if high > low+listingPageKeys {
+			probe += min(low, (high-low)/2)
+		}
+	}
+}
+
+// loadManifest returns the latest manifest in directory, or the zero manifest if there is none from firstSequence on.
+func (r *Reader) loadManifest(ctx context.Context, directory string, firstSequence uint64) (manifest, error) {
+	key, err := r.findLatestManifest(ctx, directory, firstSequence)
 	if err != nil || key == "" {
 		return manifest{}, err
 	}
@@ -139,7 +193,7 @@ func (r *Reader) readManifestObject(ctx context.Context, key string) (manifest, 
 	}
 	loaded, err := decodeEnvelope(data, readManifest)
 	if errors.Is(err, bincodec.ErrCorrupt) {
-		err = fmt.Errorf("%w; if you delete it, its history continues from the previous manifest, if any, which may lack events", err)
+		err = fmt.Errorf("%w; if you delete it, a restore uses the previous manifest, if any, which may lack events", err)
 	}
 	if err != nil {
 		return manifest{}, describeObjectError(key, err)
@@ -149,7 +203,7 @@ func (r *Reader) readManifestObject(ctx context.Context, key string) (manifest, 
 
 // LoadPoint returns the latest Point of a history, which has no logs before the first.
 func (r *Reader) LoadPoint(ctx context.Context, realm string, history api.HistoryID) (Point, error) {
-	latest, err := r.loadManifest(ctx, formatDirectory(realm, history))
+	latest, err := r.loadManifest(ctx, formatDirectory(realm, history), 0)
 	return latest.point, err
 }
 
@@ -161,31 +215,44 @@ type DamagedManifestError struct {
 
 func (e *DamagedManifestError) Error() string { return errors.Join(e.causes...).Error() }
 
-// ListPoints returns the latest Point of each history of realm, or of all realms if that is empty.
-// With a DamagedManifestError it returns those of all other histories.
-func (r *Reader) ListPoints(realm string) (points []Point, damageErr error) {
-	var damage DamagedManifestError
+// listHistoryDirectories returns the directories of the histories of realm, or of all realms if that is empty.
+func (r *Reader) listHistoryDirectories(ctx context.Context, realm string) (directories []string, _ error) {
 	for after := ""; ; {
-		keys, err := r.store.listKeys(r.lifetime, strings.TrimPrefix(realm+"/", "/"), after, 1)
+		keys, err := r.store.listPage(ctx, strings.TrimPrefix(realm+"/", "/"), after, 1)
 		if err != nil || len(keys) == 0 {
-			return points, cmp.Or(err, damageErr)
+			return directories, err
 		}
 		after = keys[0]
-		elements := strings.SplitAfter(after, "/")
-		if len(elements) < 3 {
-			continue
+		if elements := strings.SplitAfter(after, "/"); len(elements) >= 3 {
+			directories = append(directories, elements[0]+elements[1])
+			after = max(after, elements[0]+elements[1]+"~")
 		}
-		directory := elements[0] + elements[1]
-		latest, err := r.loadManifest(r.lifetime, directory)
+	}
+}
+
+// ListPoints returns the latest Point of each history of realm, or of all realms if that is empty.
+// With a DamagedManifestError it returns those of all other histories.
+func (r *Reader) ListPoints(realm string) (points []Point, _ error) {
+	directories, err := r.listHistoryDirectories(r.lifetime, realm)
+	if err != nil {
+		return nil, err
+	}
+	var damage DamagedManifestError
+	for _, directory := range slices.Compact(directories) {
+		latest, err := r.loadManifest(r.lifetime, directory, 0)
 		var history api.HistoryID
-		if errors.Is(err, bincodec.ErrCorrupt) && history.UnmarshalText([]byte(strings.TrimSuffix(elements[1], "/"))) == nil {
-			damage.Histories, damage.causes, damageErr = append(damage.Histories, history), append(damage.causes, err), &damage
+		if errors.Is(err, bincodec.ErrCorrupt) && history.UnmarshalText([]byte(path.Base(directory))) == nil {
+			damage.Histories = append(damage.Histories, history)
+			damage.causes = append(damage.causes, err)
 		} else if err != nil {
 			return nil, err
 		}
 		if len(latest.point.Logs) > 0 {
 			points = append(points, latest.point)
 		}
-		after = max(after, directory+"~")
 	}
+	if len(damage.causes) > 0 {
+		return points, &damage
+	}
+	return points, nil
 }

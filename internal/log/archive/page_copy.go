@@ -50,11 +50,11 @@ func (r *Reader) rebuildPage(segmentKey string, loss error) (encoded []byte, pag
 func (r *Reader) derivePage(catalog Catalog, segment Entry, loss error) error {
 	var page []Entry
 	if segment.After.Position > 0 {
-		previous, lostEntries, err := r.findSegmentPath(catalog, segment.After.Position)
+		previous, repairedEntries, err := r.findSegmentPath(catalog, segment.After.Position)
 		if err == nil {
 			page, err = r.loadPage(previous.Key)
 		}
-		if err != nil || len(lostEntries) > 0 || previous.End != segment.After {
+		if err != nil || len(repairedEntries) > 0 || previous.End != segment.After {
 			return loss
 		}
 	}

@@ -58,7 +58,7 @@ func (r *Reader) startTask(key cacheKey, task func()) {
 
 func findChunk(entry Entry, offset int64) cacheKey {
 	start := offset - offset%chunkBytes
-	return cacheKey{object: entry.Key, offset: start, byteCount: min(chunkBytes, entry.Bytes-start)}
+	return cacheKey{object: entry.Key, offset: entry.offset + start, byteCount: min(chunkBytes, entry.Bytes-start)}
 }
 
 // objectFile is the io.ReaderAt of a segment. It uses the chunks that are cached or requested, and one request for the rest.
@@ -73,13 +73,13 @@ func (f objectFile) ReadAt(buffer []byte, offset int64) (count int, _ error) {
 		key := findChunk(f.entry, start)
 		_, isRequested := f.reader.tasks.Load(key)
 		if _, isCached := f.reader.findCached(key); !isCached && !isRequested || start >= f.entry.Bytes {
-			key.offset, key.byteCount = start, int64(len(buffer)-count)
+			key.offset, key.byteCount = f.entry.offset+start, int64(len(buffer)-count)
 		}
 		data, err := f.reader.loadRange(key)
 		if err != nil {
 			return count, err
 		}
-		count += copy(buffer[count:], data[start-key.offset:])
+		count += copy(buffer[count:], data[f.entry.offset+start-key.offset:])
 	}
 	return count, nil
 }

@@ -40,9 +40,7 @@ type Reader struct {
 	// readAheadSlots is nil without ReaderConfig.ReadsAhead.
 	readAheadSlots *semaphore.Weighted
 	// tasks has the cacheKey of each running task of startTask.
-	tasks sync.Map
-	// lostPages has a lostPage for each key that loadLostPage has not found.
-	lostPages     sync.Map
+	tasks         sync.Map
 	maxCacheBytes int64
 
 	// mutex guards the fields below.
@@ -52,7 +50,7 @@ type Reader struct {
 	recentKeys  []string
 }
 
-// cacheKey names a range of an object or, if byteCount is 0, its decoded metadata.
+// cacheKey names a range of an object or, if byteCount is 0, the decoded metadata of what starts at offset.
 type cacheKey struct {
 	object            string
 	offset, byteCount int64
@@ -166,28 +164,50 @@ func (r *Reader) FindSegment(catalog Catalog, position api.Position) (Entry, err
 	return segment, err
 }
 
-// findSegmentPath is FindSegment, and also returns the entries of lostCatalogLevel that lead to the segment.
-func (r *Reader) findSegmentPath(catalog Catalog, position api.Position) (_ Entry, lostEntries []Entry, _ error) {
+// findSegmentPath is FindSegment, and also returns the entries of keptCatalogLevel and lostCatalogLevel that lead to the segment.
+func (r *Reader) findSegmentPath(catalog Catalog, position api.Position) (_ Entry, repairedEntries []Entry, _ error) {
 	found := Entry{Key: catalog.lastKey, level: math.MaxUint8}
 	for found.level > 0 {
 		load, maxLevel := r.loadPage, found.level-1
 		if found.level == lostCatalogLevel {
 			load = func(string) ([]Entry, error) { return r.loadLostPage(found) }
 			// The lost archive may itself have replaced one. Only a corrupt page forms a cycle.
-			if !slices.ContainsFunc(lostEntries, func(lost Entry) bool { return lost.Key == found.Key }) {
+			if !slices.ContainsFunc(repairedEntries, func(earlier Entry) bool { return earlier.Key == found.Key }) {
 				maxLevel = lostCatalogLevel
 			}
-			lostEntries = append(lostEntries, found)
+		}
+		if found.level == lostCatalogLevel || found.level == keptCatalogLevel {
+			repairedEntries = append(repairedEntries, found)
 		}
 		page, err := load(found.Key)
 		if err != nil {
 			return Entry{}, nil, err
 		}
 		index := searchEntries(page, position)
-		if index < 0 || page[index].level > maxLevel {
+		if index < 0 || page[index].level > maxLevel || page[index].After.Position >= position {
 			return Entry{}, nil, fmt.Errorf("%w: the catalog page of object %s lacks position %d", bincodec.ErrCorrupt, found.Key, position)
 		}
 		found = page[index]
 	}
-	return found, lostEntries, nil
+	return found, repairedEntries, nil
+}
+
+// usedSegment has the range of a segment that a catalog refers to. After a repair, the segment can have more events.
+type usedSegment struct {
+	Entry
+	used indexedlog.Segment
+}
+
+func (r *Reader) findUsedSegment(catalog Catalog, position api.Position) (usedSegment, error) {
+	entry, repairedEntries, err := r.findSegmentPath(catalog, position)
+	used := indexedlog.Segment{After: entry.After, End: entry.End}
+	for _, repaired := range repairedEntries {
+		if repaired.After.Position > used.After.Position {
+			used.After = repaired.After
+		}
+		if repaired.End.Position < used.End.Position {
+			used.End = repaired.End
+		}
+	}
+	return usedSegment{Entry: entry, used: used}, err
 }

@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"math"
+	"path"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/kolvana/realmlog/internal/base/bincodec"
@@ -18,8 +20,12 @@ const (
 	// A request may take requestTimeout, and the time of its bytes at minBytesPerSecond.
 	requestTimeout    = 10 * time.Second
 	minBytesPerSecond = 128 << 10
-	listingTimeout    = time.Minute
-	unlimitedKeys     = math.MaxInt
+	// listingPageTimeout bounds one page of a listing, whose total duration grows with the store.
+	listingPageTimeout = time.Minute
+	// listingPageKeys is the count of keys that S3 returns for one request.
+	listingPageKeys = 1000
+	// maxDeletedKeys can be deleted within requestTimeout, also from a network filesystem.
+	maxDeletedKeys = 100
 )
 
 // timedStore gives each request a timeout.
@@ -82,12 +88,13 @@ func (s timedStore) replace(ctx context.Context, key string, data []byte) error 
 	return s.objects.Replace(ctx, key, data)
 }
 
-func (s timedStore) listKeys(ctx context.Context, prefix, after string, maxCount int) (keys []string, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, listingTimeout)
+// listPage returns up to maxCount keys, which is at most listingPageKeys.
+func (s timedStore) listPage(ctx context.Context, prefix, after string, maxCount int) (keys []string, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, listingPageTimeout)
 	defer cancel()
 	for object, err := range s.objects.List(ctx, prefix, after) {
 		if err != nil {
-			return nil, err
+			return nil, fmt.Errorf("list the objects with prefix %s: %w", prefix, err)
 		}
 		keys = append(keys, object.Key)
 		if len(keys) == maxCount {
@@ -97,10 +104,75 @@ func (s timedStore) listKeys(ctx context.Context, prefix, after string, maxCount
 	return keys, nil
 }
 
-func (s timedStore) delete(ctx context.Context, key string) error {
+// visitKeys passes each key with prefix that follows after to visit, until that returns an error.
+func (s timedStore) visitKeys(ctx context.Context, prefix, after string, visit func(key string) error) error {
+	for {
+		keys, err := s.listPage(ctx, prefix, after, listingPageKeys)
+		for index := 0; err == nil && index < len(keys); index++ {
+			after = keys[index]
+			err = visit(after)
+		}
+		if err != nil || len(keys) < listingPageKeys {
+			return err
+		}
+	}
+}
+
+// hasObject reads the first byte of key.
+func (s timedStore) hasObject(ctx context.Context, key string) (bool, error) {
+	_, err := s.readRange(ctx, key, 0, 1)
+	if isLost(err) {
+		return false, nil
+	}
+	return err == nil, describeObjectError(key, err)
+}
+
+// findMissingKeys returns, sorted, those of keys whose objects are missing or empty. One listing covers up to listingPageKeys adjacent objects.
+func (s timedStore) findMissingKeys(ctx context.Context, keys []string) (missingKeys []string, _ error) {
+	for keys = slices.Compact(slices.Sorted(slices.Values(keys))); len(keys) > 0; {
+		prefix, keyCount := path.Dir(keys[0])+"/", 1
+		for keyCount < len(keys) && strings.HasPrefix(keys[keyCount], prefix) {
+			keyCount++
+		}
+		storedKeys, listedEnd, err := s.listRange(ctx, prefix, keys[0], keys[keyCount-1])
+		if err != nil {
+			return nil, err
+		}
+		for ; len(keys) > 0 && keys[0] <= listedEnd; keys = keys[1:] {
+			if !storedKeys[keys[0]] {
+				missingKeys = append(missingKeys, keys[0])
+			}
+		}
+	}
+	return missingKeys, nil
+}
+
+// listRange returns the keys of the objects with prefix that are not empty, from first to listedEnd. That is last unless a page ends earlier.
+func (s timedStore) listRange(ctx context.Context, prefix, first, last string) (storedKeys map[string]bool, listedEnd string, err error) {
+	storedKeys = map[string]bool{}
+	if first == last {
+		// A read costs less than a listing.
+		storedKeys[first], err = s.hasObject(ctx, first)
+		return storedKeys, last, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, listingPageTimeout)
+	defer cancel()
+	for object, err := range s.objects.List(ctx, prefix, first[:len(first)-1]) {
+		if err != nil {
+			return nil, "", fmt.Errorf("list the objects with prefix %s: %w", prefix, err)
+		}
+		storedKeys[object.Key] = object.Bytes > 0
+		if object.Key >= last || object.Key >= first && len(storedKeys) >= listingPageKeys {
+			return storedKeys, min(object.Key, last), nil
+		}
+	}
+	return storedKeys, last, nil
+}
+
+func (s timedStore) delete(ctx context.Context, keys ...string) error {
 	ctx, cancel := limitRequest(ctx, 0)
 	defer cancel()
-	return s.objects.Delete(ctx, key)
+	return s.objects.Delete(ctx, keys...)
 }
 
 func describeObjectError(key string, err error) error {
@@ -112,5 +184,11 @@ func describeObjectError(key string, err error) error {
 
 // isLost reports whether err means that an object is missing or damaged, so that a retry cannot help.
 func isLost(err error) bool {
-	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, bincodec.ErrCorrupt) || errors.Is(err, io.EOF)
+	_, isGap := errors.AsType[*GapError](err)
+	return isGap || errors.Is(err, fs.ErrNotExist) || errors.Is(err, bincodec.ErrCorrupt) || errors.Is(err, io.EOF)
+}
+
+// isTableLost is isLost for a stream table. That is derived, so it is also dropped if its storage class forbids reads.
+func isTableLost(err error) bool {
+	return isLost(err) || errors.Is(err, objectstore.ErrColdStorage)
 }

@@ -19,6 +19,8 @@ const (
 	maxBatchSegments = 4
 	// maxSegmentEvents bounds the memory that indexing a segment takes.
 	maxSegmentEvents = 1 << 20
+	// A piece is rewritten once pieceRewriteRatio times its events follow it.
+	pieceRewriteRatio = 2
 )
 
 // logUpload adds to one log the objects that the next manifest commits.
@@ -31,8 +33,6 @@ type logUpload struct {
 	// checksTables is set once in each epoch.
 	checksTables bool
 	createdKeys  []string
-	// listDeletedSegments is the result of newDeletedSegmentLister.
-	listDeletedSegments func() (map[string][]string, error)
 }
 
 // segmentScan has the whole blocks that are known to follow the last segment.
@@ -43,9 +43,6 @@ type segmentScan struct {
 
 // uploadSegments reports whether the rest of the source is less than a segment.
 func (u *logUpload) uploadSegments(ctx context.Context) (isDone bool, _ error) {
-	if err := u.skipLostPrefix(ctx); err != nil {
-		return false, err
-	}
 	if err := u.repairTables(ctx); err != nil {
 		return false, err
 	}
@@ -54,7 +51,7 @@ func (u *logUpload) uploadSegments(ctx context.Context) (isDone bool, _ error) {
 		if err != nil || !isFull {
 			return true, err
 		}
-		if err := u.uploadSegment(ctx); err != nil {
+		if err := u.useMemory(ctx, u.config.SegmentBytes, func() error { return u.uploadSegment(ctx) }); err != nil {
 			return false, err
 		}
 	}
@@ -104,12 +101,18 @@ func (u *logUpload) visitBlocks(ctx context.Context, after, last api.Position, v
 	return nil
 }
 
+// openMemoryLog returns an empty log that continues after the block boundary after.
+func openMemoryLog(after event.Mark) (*eventlog.Log, error) {
+	log, err := eventlog.Open(vfs.NewMemory(), "/log", eventlog.Options{})
+	if err == nil && after.Position > 0 {
+		err = log.SkipTo(after)
+	}
+	return log, err
+}
+
 // copyVerified returns a log in memory with the events from the boundary after to last, whose chain hashes it has recomputed.
 func (u *logUpload) copyVerified(ctx context.Context, after event.Mark, last api.Position) (*eventlog.Log, error) {
-	copied, err := eventlog.Open(vfs.NewMemory(), "/log", eventlog.Options{})
-	if err == nil && after.Position > 0 {
-		err = copied.SkipTo(after)
-	}
+	copied, err := openMemoryLog(after)
 	if err != nil {
 		return nil, err
 	}
@@ -144,30 +147,21 @@ func (u *logUpload) formatTemporaryPrefix() string {
 	return fmt.Sprintf("%s%s%s-%s", u.directory, temporaryDirectory, formatSequence(u.committed.sequence+1), u.findEpoch().writerID)
 }
 
+func (u *logUpload) formatSegmentPrefix() string {
+	return u.directory + u.findEpoch().formatSegmentPrefix(u.committed.sequence+1)
+}
+
 // uploadSegment adds the blocks of scan to the catalog.
 func (u *logUpload) uploadSegment(ctx context.Context) error {
 	catalog := &u.log.Catalog
-	page, err := u.config.Reader.loadPage(catalog.lastKey)
-	if err != nil {
-		return err
-	}
 	copied, err := u.copyVerified(ctx, catalog.End, u.scan.last)
 	if err != nil {
 		return err
 	}
-	options := indexedlog.SegmentOptions{HasIndex: u.source.IsIndexed, IsPacked: u.config.PacksSegments}
-	segment, content, err := u.encodeEvents(ctx, u.directory+u.findEpoch().formatSegmentPrefix(u.committed.sequence+1), copied, catalog.End.Position, options)
+	segment, err := u.appendSegment(ctx, catalog, copied)
 	if err != nil {
 		return err
 	}
-	encodedPage := encodePage(extendPage(page, segment))
-	if err := u.createObject(ctx, segment.Key, appendPageCopy(content, encodedPage)); err != nil {
-		return err
-	}
-	if err := u.createObject(ctx, segment.Key+pageSuffix, encodedPage); err != nil {
-		return err
-	}
-	catalog.End, catalog.lastKey = segment.End, segment.Key
 	u.log.pieces, u.scan.byteCount = nil, 0
 	if !u.source.IsIndexed || catalog.findTablesEnd() != segment.After.Position {
 		return nil
@@ -175,35 +169,95 @@ func (u *logUpload) uploadSegment(ctx context.Context) error {
 	return u.extendTables(ctx, copied, segment)
 }
 
-// uploadPiece adds the rest of the source. The piece replaces those that are not over twice as long, so a log has O(log n) pieces.
-func (u *logUpload) uploadPiece(ctx context.Context) error {
+// appendSegment uploads the events of copied that follow catalog, with their page, and adds them to catalog.
+func (u *logUpload) appendSegment(ctx context.Context, catalog *Catalog, copied *eventlog.Log) (Entry, error) {
+	page, err := u.config.Reader.loadPage(catalog.lastKey)
+	if err != nil {
+		return Entry{}, err
+	}
+	options := indexedlog.SegmentOptions{HasIndex: u.source.IsIndexed, IsPacked: u.config.PacksSegments}
+	segment, content, err := u.encodeEvents(ctx, u.formatSegmentPrefix(), copied, catalog.End.Position, options)
+	if err != nil {
+		return Entry{}, err
+	}
+	encodedPage := encodePage(extendPage(page, segment))
+	if err := u.createObject(ctx, segment.Key, appendPageCopy(content, encodedPage)); err != nil {
+		return Entry{}, err
+	}
+	if err := u.createObject(ctx, segment.Key+pageSuffix, encodedPage); err != nil {
+		return Entry{}, err
+	}
+	catalog.End, catalog.lastKey = segment.End, segment.Key
+	return segment, nil
+}
+
+// selectKeptPieces returns the pieces that the next one continues, and the boundary at which that starts.
+// A log thus has O(log n) pieces, and an event is in as many until a segment has it.
+func (u *logUpload) selectKeptPieces() (kept []Entry, after event.Mark, _ error) {
+	pieces := u.log.pieces
+	if len(pieces) == 0 {
+		return nil, u.log.Catalog.End, nil
+	}
+	boundary, err := u.source.Events.FindBlockBoundary(u.log.End().Position)
+	if err != nil {
+		return nil, event.Mark{}, err
+	}
+	for index, piece := range pieces {
+		end := boundary.Position
+		if index+1 < len(pieces) {
+			end = pieces[index+1].After.Position
+		}
+		if pieceRewriteRatio*(end-piece.After.Position) <= u.source.End.Position-end {
+			return pieces[:index], piece.After, nil
+		}
+	}
+	return pieces, boundary, nil
+}
+
+// uploadPiece adds the rest of the source, to bundles unless that is nil.
+func (u *logUpload) uploadPiece(ctx context.Context, bundles *bundler) error {
 	if u.log.End() == u.source.End {
 		return nil
 	}
-	pieces, after, last := u.log.pieces, u.log.Catalog.End, u.source.End.Position
-	for len(pieces) > 0 {
-		previous := pieces[len(pieces)-1]
-		boundary, err := u.source.Events.FindBlockBoundary(previous.End.Position)
-		if err != nil {
-			return err
-		}
-		if boundary.Position-previous.After.Position > 2*(last-boundary.Position) {
-			after = boundary
-			break
-		}
-		pieces = pieces[:len(pieces)-1]
-	}
-	copied, err := u.copyVerified(ctx, after, last)
+	pieces, after, err := u.selectKeptPieces()
 	if err != nil {
 		return err
 	}
-	if !copied.Contains(u.source.End) || !copied.Contains(u.log.End()) {
-		return fmt.Errorf("%w: the events do not lead from %v to the committed %v", eventlog.ErrChainMismatch, u.log.End(), u.source.End)
-	}
-	piece, content, err := u.encodeEvents(ctx, u.formatTemporaryPrefix(), copied, after.Position, indexedlog.SegmentOptions{})
+	var piece Entry
+	var fullBundle bundle
+	err = u.useMemory(ctx, u.estimatePieceBytes(after.Position), func() (err error) {
+		var content []byte
+		if piece, content, err = u.encodePiece(ctx, after); err != nil {
+			return err
+		}
+		if bundles == nil {
+			return u.createObject(ctx, piece.Key, content)
+		}
+		fullBundle = bundles.addPiece(&piece, content)
+		return nil
+	})
 	if err != nil {
 		return err
 	}
 	u.log.pieces = append(slices.Clip(pieces), piece)
-	return u.createObject(ctx, piece.Key, content)
+	return u.createBundle(ctx, fullBundle)
+}
+
+// encodePiece returns the events of the source that follow the block boundary after.
+func (u *logUpload) encodePiece(ctx context.Context, after event.Mark) (Entry, []byte, error) {
+	copied, err := u.copyVerified(ctx, after, u.source.End.Position)
+	if err != nil {
+		return Entry{}, nil, err
+	}
+	if !copied.Contains(u.source.End) || !copied.Contains(u.log.End()) {
+		return Entry{}, nil, fmt.Errorf("%w: the events do not lead from %v to the committed %v", eventlog.ErrChainMismatch, u.log.End(), u.source.End)
+	}
+	return u.encodeEvents(ctx, u.formatTemporaryPrefix(), copied, after.Position, indexedlog.SegmentOptions{})
+}
+
+func (u *logUpload) createBundle(ctx context.Context, created bundle) error {
+	if len(created.data) == 0 {
+		return nil
+	}
+	return u.useMemory(ctx, u.config.SegmentBytes, func() error { return u.createObject(ctx, created.key, created.data) })
 }

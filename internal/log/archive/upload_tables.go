@@ -28,7 +28,7 @@ func (u *logUpload) extendTables(ctx context.Context, copied *eventlog.Log, segm
 	tables := u.log.Catalog.tables
 	for ; err == nil && len(tables) > 0 && shouldMerge(tables[len(tables)-1], added); tables = tables[:len(tables)-1] {
 		data, err = u.prependTable(ctx, tables[len(tables)-1], &added, data)
-		if isLost(err) {
+		if isTableLost(err) {
 			u.log.Catalog.tables = tables[:len(tables)-1]
 			return nil
 		}
@@ -70,16 +70,32 @@ func (u *logUpload) repairTables(ctx context.Context) error {
 	}
 	catalog := &u.log.Catalog
 	for count := 0; count < maxBatchSegments && u.source.IsIndexed && catalog.findTablesEnd() < catalog.End.Position; count++ {
-		segment, err := u.config.Reader.FindSegment(*catalog, catalog.findTablesEnd()+1)
-		var copied *eventlog.Log
-		if err == nil {
-			copied, err = u.copyVerified(ctx, segment.After, segment.End.Position)
+		if slices.ContainsFunc(u.gaps[u.source.Name], func(gap Gap) bool { return gap.Contains(catalog.findTablesEnd() + 1) }) {
+			break
 		}
-		if err != nil {
+		found, err := u.config.Reader.findUsedSegment(*catalog, catalog.findTablesEnd()+1)
+		segment := found.Entry
+		segment.After, segment.End = found.used.After, found.used.End
+		if err == nil && segment.After.Position != catalog.findTablesEnd() {
+			// A repair has moved the boundaries of the segments.
+			catalog.tables = catalog.tables[:len(catalog.tables)-1]
+			continue
+		}
+		isReadable := err == nil
+		if isReadable {
+			err = u.useMemory(ctx, u.config.SegmentBytes, func() error {
+				copied, err := u.copyVerified(ctx, segment.After, segment.End.Position)
+				if isReadable = err == nil; !isReadable {
+					return err
+				}
+				return u.extendTables(ctx, copied, segment)
+			})
+		}
+		if !isReadable {
 			// A damaged old segment must not keep new events out of the archive. Verify reports it.
 			return ctx.Err()
 		}
-		if err := u.extendTables(ctx, copied, segment); err != nil {
+		if err != nil {
 			return err
 		}
 	}
@@ -92,12 +108,15 @@ func (u *logUpload) adoptTables(ctx context.Context) error {
 	for index := 0; index < len(tables); index++ {
 		_, err := reader.loadTableBlocks(tables[index])
 		if err == nil && !strings.HasPrefix(tables[index].key, u.directory) {
-			var data []byte
-			if data, err = u.store.read(ctx, tables[index].key, tables[index].bytes); err == nil {
-				err = u.uploadTable(ctx, &tables[index], data)
-			}
+			err = u.useMemory(ctx, tables[index].bytes, func() error {
+				data, err := u.store.read(ctx, tables[index].key, tables[index].bytes)
+				if err != nil {
+					return err
+				}
+				return u.uploadTable(ctx, &tables[index], data)
+			})
 		}
-		if isLost(err) {
+		if isTableLost(err) {
 			tables = tables[:index]
 		} else if err != nil {
 			return err

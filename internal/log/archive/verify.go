@@ -55,18 +55,24 @@ func (v *verification) checkObject(key string, byteCount int64, check func() err
 	}
 }
 
+// checkSegments skips the gaps, which are no damage.
 func (v *verification) checkSegments(catalog Catalog, maxSegments int) {
-	segment, err := v.findUsedSegment(catalog, 1+rand.N(catalog.End.Position))
-	firstAfter := segment.usedAfter
-	for count := 0; err == nil && count < maxSegments && len(v.problems) < maxReportedProblems && (count == 0 || segment.usedAfter != firstAfter); count++ {
-		v.checkObject(segment.Key, segment.Bytes, func() error { return v.verifySegment(segment.Entry) })
-		end := segment.usedEnd
+	segment, err := v.findSegmentOrGap(catalog, 1+rand.N(catalog.End.Position))
+	firstAfter := segment.used.After
+	for count := 0; err == nil && count < maxSegments && len(v.problems) < maxReportedProblems; count++ {
+		if count > 0 && segment.used.After == firstAfter {
+			break
+		}
+		if segment.Key != "" {
+			v.checkObject(segment.Key, segment.Bytes, func() error { return v.verifySegment(segment.Entry) })
+		}
+		end := segment.used.End
 		if end == catalog.End {
 			end = event.Mark{}
 		}
-		segment, err = v.findUsedSegment(catalog, end.Position+1)
-		if err == nil && segment.usedAfter != end {
-			err = fmt.Errorf("%w: object %s follows %v, expected %v", bincodec.ErrCorrupt, segment.Key, segment.usedAfter, end)
+		segment, err = v.findSegmentOrGap(catalog, end.Position+1)
+		if err == nil && segment.used.After != end {
+			err = fmt.Errorf("%w: object %s follows %v, expected %v", bincodec.ErrCorrupt, segment.Key, segment.used.After, end)
 		}
 	}
 	if err != nil {
@@ -74,22 +80,11 @@ func (v *verification) checkSegments(catalog Catalog, maxSegments int) {
 	}
 }
 
-// usedSegment has the range of a segment that a catalog refers to. One of a lost archive can overlap those of the new one.
-type usedSegment struct {
-	Entry
-	usedAfter, usedEnd event.Mark
-}
-
-func (v *verification) findUsedSegment(catalog Catalog, position api.Position) (usedSegment, error) {
-	entry, lostEntries, err := v.findSegmentPath(catalog, position)
-	segment := usedSegment{Entry: entry, usedAfter: entry.After, usedEnd: entry.End}
-	for _, lost := range lostEntries {
-		if lost.After.Position > segment.usedAfter.Position {
-			segment.usedAfter = lost.After
-		}
-		if lost.End.Position < segment.usedEnd.Position {
-			segment.usedEnd = lost.End
-		}
+// findSegmentOrGap returns a gap as a segment without a key.
+func (v *verification) findSegmentOrGap(catalog Catalog, position api.Position) (usedSegment, error) {
+	segment, err := v.findUsedSegment(catalog, position)
+	if lost, isGap := errors.AsType[*GapError](err); isGap {
+		return usedSegment{used: indexedlog.Segment(lost.Gap)}, nil
 	}
 	return segment, err
 }

@@ -7,13 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"path"
 	"slices"
-	"strconv"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/bincodec"
@@ -33,8 +32,14 @@ type WriterConfig struct {
 	SegmentBytes int64
 	// PacksSegments is indexedlog.SegmentOptions.IsPacked for the permanent objects.
 	PacksSegments bool
-	// Concurrency bounds the logs that are uploaded at once.
+	// Concurrency is the count of segments for whose uploads there is memory.
 	Concurrency int
+	// LogConcurrency bounds the logs that are read at once, mostly from other nodes. It is at least Concurrency.
+	LogConcurrency int
+	// MaxUnbundledLogs is the count of changed logs up to which each new piece is an object of its own.
+	MaxUnbundledLogs int
+	// ProbeConcurrency bounds the gaps that CanRefillGap examines at once. 0 stands for 1.
+	ProbeConcurrency int
 	// RunStep runs a few milliseconds of work, and Pace precedes an upload. Both may block.
 	RunStep func(ctx context.Context, step func() error) error
 	Pace    func(ctx context.Context, byteCount int) error
@@ -48,23 +53,25 @@ type Source struct {
 	IsIndexed bool
 	// Inherited is what the realm knows to be archived. The Writer continues it if the manifest has less.
 	Inherited Catalog
-	// Recorded is the end of the log in the last Point that the realm has recorded.
-	Recorded event.Mark
+	// Gaps are those that the realm has recorded.
+	Gaps []Gap
 	// Deleted ends the prefix that only the objects of Inherited must have.
 	Deleted event.Mark
 	// HasNoOtherSource means that no other realm supplies that prefix if Inherited lacks it.
 	HasNoOtherSource bool
+	// ReadCopy, unless nil, returns the leading blocks of positions from another node or realm whose log has anchor.
+	// The first block is a fragment if positions starts within it.
+	ReadCopy func(ctx context.Context, anchor event.Mark, positions eventlog.Range, maxBytes int) ([]byte, error)
 }
 
 // Snapshot is one committed state of a realm.
 type Snapshot struct {
 	Sources []Source
-	// ArchivedHistory has written the last Point that the realm has recorded. It is an earlier one after a restore, and 0 without a Point.
-	ArchivedHistory api.HistoryID
-	// IsArchiveUnknown means that there is no ArchivedHistory because the realm was restored from a backup that records none.
-	IsArchiveUnknown bool
+	Record  Record
 	// Age is recorded in new segments.
 	Age time.Duration
+	// AllowsBundles is true if every node of the realm can read them.
+	AllowsBundles bool
 	// EncodeState returns Point.State. The parameter logs is parallel to Sources.
 	EncodeState func(logs []Log) []byte
 	// IsStateChanged reports whether a Point.State with the same logs is outdated.
@@ -80,16 +87,21 @@ type Writer struct {
 	config    WriterConfig
 	store     timedStore
 	directory string
+	// memory has minPieceShare for each segment of WriterConfig.Concurrency.
+	memory *semaphore.Weighted
 	// committed is the latest manifest, if hasEpoch is set.
 	committed manifest
 	hasEpoch  bool
-	// isManifestLost means that Clean has found committed missing or damaged, so an unchanged Snapshot is written again.
-	isManifestLost bool
+	// isPointOutdated means that the stored Point may be missing, damaged or outdated, so an unchanged Snapshot is written again.
+	isPointOutdated bool
 	// replacesDamagedManifest means that the stored manifest with the sequence of committed is damaged, and that committed
 	// has an earlier Point. No restore may take that for the latest, so the epoch's first commit has a whole Snapshot.
 	replacesDamagedManifest bool
-	// isNewArchive means that the store lacks earlier uploads, and has newArchiveKey.
-	isNewArchive bool
+	// id is Identity.ID, and gaps are those of committed, by the name of the log.
+	id   string
+	gaps map[string][]Gap
+	// repaired is the Identity after the last Repair, which replaces Snapshot.Record until the realm has recorded it.
+	repaired Identity
 	// mountChangeCount is countMountChanges before the requests on which the next commit depends.
 	mountChangeCount uint64
 	// scans has the progress of the search for the end of each log's next segment.
@@ -100,7 +112,10 @@ type Writer struct {
 
 // NewWriter does no I/O.
 func NewWriter(config WriterConfig) *Writer {
-	return &Writer{config: config, store: config.Reader.store, directory: formatDirectory(config.Realm, config.History)}
+	return &Writer{
+		config: config, store: config.Reader.store, directory: formatDirectory(config.Realm, config.History),
+		memory: semaphore.NewWeighted(int64(config.Concurrency) * minPieceShare),
+	}
 }
 
 // Archive makes snapshot the Point of the history, and returns its logs. It writes nothing if nothing has changed.
@@ -119,83 +134,125 @@ func (w *Writer) Archive(ctx context.Context, snapshot Snapshot) (_ []Log, err e
 }
 
 func (w *Writer) startEpoch(ctx context.Context, snapshot Snapshot) error {
-	// After a failure Clean deletes this object, because no manifest refers to it.
-	if err := w.store.checkConditionalWrites(ctx, w.directory+temporaryDirectory+formatSequence(0)+".probe"); err != nil {
-		return err
-	}
-	w.mountChangeCount = w.countMountChanges()
-	next, err := w.config.Reader.loadManifest(ctx, w.directory)
-	if w.replacesDamagedManifest = errors.Is(err, bincodec.ErrCorrupt); w.replacesDamagedManifest {
-		next, err = w.loadIntactPredecessor(ctx, err)
-	}
+	next, err := w.loadLatestManifest(ctx)
 	if err != nil {
 		return err
 	}
-	w.isNewArchive, err = w.checkStore(ctx, &next, snapshot)
-	for _, log := range next.logs {
-		if err == nil && (!w.isNewArchive || !endsInLostPrefix(log, snapshot.Sources)) {
-			err = checkContinuity(log, snapshot.Sources)
+	record, isRepaired := w.selectRecord(snapshot)
+	if err := w.config.Reader.CheckRecord(ctx, w.config.Realm, record); err != nil {
+		return err
+	}
+	if !isRepaired && slices.ContainsFunc(snapshot.Sources, func(source Source) bool {
+		return source.lacksUnrecordedPrefix() && FindLog(next.logs, source.Name).Catalog.End.Position < source.Deleted.Position
+	}) {
+		return w.adoptUnrecordedPrefix(ctx, snapshot)
+	}
+	if !isRepaired {
+		w.inheritCatalogs(&next, snapshot.Sources)
+	}
+	if w.gaps, err = w.loadGaps(ctx, next.logs); err != nil {
+		return err
+	}
+	if err := w.runConcurrently(ctx, len(next.logs), func(_ context.Context, index int) error { return checkContinuity(next.logs[index], snapshot.Sources) }); err != nil {
+		return err
+	}
+	if w.id = cmp.Or(record.ID, w.id, rand.Text()); record.ID == "" {
+		if err := w.storeID(ctx); err != nil {
+			return err
 		}
 	}
-	if err != nil {
-		return err
-	}
-	next.epochs = append(keepLast(next.epochs, maxEpochCount), epoch{firstSequence: next.sequence + 1, writerID: rand.Text()[:12]})
+	next.epochs = append(keepLast(next.epochs, maxEpochCount), newEpoch(next))
 	w.scans = map[string]*segmentScan{}
 	if w.replacesDamagedManifest {
-		w.committed, w.isManifestLost = next, true
+		w.committed = next
 	} else if err := w.commitManifest(ctx, next); err != nil {
 		return err
 	}
+	// The first Point of an epoch is always written, because the stored one may lack its ID or its catalogs.
+	w.isPointOutdated = true
 	return w.dropLostPieces(ctx)
 }
 
-// loadIntactPredecessor returns the last intact manifest, if any, with the sequence of the latest one, for which damageErr was returned.
-func (w *Writer) loadIntactPredecessor(ctx context.Context, damageErr error) (intact manifest, _ error) {
-	keys, err := w.store.listKeys(ctx, w.directory+manifestsDirectory, "", unlimitedKeys)
-	if err != nil || len(keys) == 0 {
-		return manifest{}, cmp.Or(err, damageErr)
+// adoptUnrecordedPrefix starts the epoch with the segments of another history, for a Source with lacksUnrecordedPrefix.
+func (w *Writer) adoptUnrecordedPrefix(ctx context.Context, snapshot Snapshot) error {
+	_, err := w.Repair(ctx, snapshot, RepairOptions{})
+	if errors.Is(err, ErrUndeclaredLoss) {
+		return ErrMissing
+	} else if err != nil {
+		return err
 	}
-	sequence, err := strconv.ParseUint(path.Base(keys[len(keys)-1]), 10, 64)
+	return w.startEpoch(ctx, snapshot)
+}
+
+// selectRecord returns what the store must have, and whether that is the result of a Repair that the realm has yet to record.
+func (w *Writer) selectRecord(snapshot Snapshot) (_ Record, isRepaired bool) {
+	record := snapshot.Record
+	if record.ID == w.repaired.ID && record.History == w.config.History && record.Sequence >= w.repaired.Sequence {
+		w.repaired = Identity{}
+	}
+	if w.repaired.ID == "" {
+		return record, false
+	}
+	return Record{Identity: w.repaired, History: w.config.History}, true
+}
+
+// loadLatestManifest precedes the first commit of an epoch. If the latest manifest is damaged, it sets
+// replacesDamagedManifest, and returns the last intact one, if any, with the sequence of the damaged one.
+func (w *Writer) loadLatestManifest(ctx context.Context) (manifest, error) {
+	// After a failure Clean deletes this object, because no manifest refers to it.
+	if err := w.store.checkConditionalWrites(ctx, w.directory+temporaryDirectory+formatSequence(0)+".probe"); err != nil {
+		return manifest{}, err
+	}
+	w.mountChangeCount = w.countMountChanges()
+	w.replacesDamagedManifest = false
+	key, err := w.config.Reader.findLatestManifest(ctx, w.directory, 0)
+	if err != nil || key == "" {
+		return manifest{}, err
+	}
+	latest, err := w.config.Reader.readManifestObject(ctx, key)
+	if !errors.Is(err, bincodec.ErrCorrupt) {
+		return latest, err
+	}
+	w.replacesDamagedManifest = true
+	sequence, err := parseManifestSequence(key)
 	if err != nil {
-		return manifest{}, damageErr
+		return manifest{}, err
 	}
-	for _, key := range slices.Backward(keys) {
-		if intact, err = w.config.Reader.readManifestObject(ctx, key); err == nil {
+	for earlier := sequence - 1; earlier > 0 && earlier < sequence; earlier-- {
+		latest, err = w.config.Reader.readManifestObject(ctx, w.formatManifestKey(earlier))
+		if err == nil || errors.Is(err, fs.ErrNotExist) {
 			break
 		} else if !errors.Is(err, bincodec.ErrCorrupt) {
 			return manifest{}, err
 		}
 	}
 	// The objects that look like orphans of its epochs may be in use.
-	intact.sequence, intact.epochs = sequence, nil
-	return intact, nil
+	return manifest{sequence: sequence, logs: latest.logs, point: latest.point}, nil
 }
 
-// inheritCatalogs adds to next the catalogs that are ahead of it, after a restore or a loss of manifests.
-// It omits those that the store lacks, so that those logs are uploaded again.
-func (w *Writer) inheritCatalogs(ctx context.Context, next *manifest, sources []Source) (lacksCatalog bool, _ error) {
-	reader := w.config.Reader.WithEmptyCache(ctx)
+// inheritCatalogs gives next the recorded catalogs that are ahead of it, after a restore or a damaged manifest.
+func (w *Writer) inheritCatalogs(next *manifest, sources []Source) {
 	for _, source := range sources {
-		if source.Inherited.End.Position <= FindLog(next.logs, source.Name).Catalog.End.Position {
+		stored, recorded := FindLog(next.logs, source.Name).Catalog, source.Inherited
+		isOutdated := w.replacesDamagedManifest && recorded.End == stored.End && recorded.lastKey != stored.lastKey
+		if recorded.End.Position <= stored.End.Position && !isOutdated {
 			continue
 		}
 		// The objects that look like orphans of these epochs may be in use.
 		next.epochs = nil
-		_, err := reader.loadPage(source.Inherited.lastKey)
-		if err == nil {
-			next.logs = append(slices.DeleteFunc(next.logs, func(log Log) bool { return log.Name == source.Name }), Log{Name: source.Name, Catalog: source.Inherited})
-		} else if lacksCatalog = true; !errors.Is(err, fs.ErrNotExist) {
-			return false, err
-		}
+		next.logs = slices.DeleteFunc(next.logs, func(log Log) bool { return log.Name == source.Name })
+		next.logs = append(next.logs, Log{Name: source.Name, Catalog: recorded})
 	}
-	return lacksCatalog, nil
 }
 
 // checkContinuity refuses to continue an archive that has events that the realm lacks, as after a rollback of all its disks.
 func checkContinuity(log Log, sources []Source) error {
 	var local event.Mark
 	if index := slices.IndexFunc(sources, func(source Source) bool { return source.Name == log.Name }); index >= 0 {
+		if source := sources[index]; log.End() == source.Deleted || log.End() == source.Inherited.End {
+			// The events of these marks may be in a gap.
+			return nil
+		}
 		var err error
 		if local, err = sources[index].Events.MarkAt(min(log.End().Position, sources[index].End.Position)); err != nil {
 			return err
@@ -230,7 +287,7 @@ func (w *Writer) commitManifest(ctx context.Context, next manifest) error {
 		return err
 	}
 	// The key may have been free only because a later writer had cleaned it up.
-	keys, err := w.store.listKeys(ctx, w.directory+manifestsDirectory, "", unlimitedKeys)
+	keys, err := w.config.Reader.listManifests(ctx, w.directory, next.sequence-1, 3)
 	switch {
 	case err != nil:
 		return err
@@ -242,7 +299,8 @@ func (w *Writer) commitManifest(ctx context.Context, next manifest) error {
 	case w.countMountChanges() != w.mountChangeCount:
 		return errRemounted
 	}
-	w.committed, w.isManifestLost, w.replacesDamagedManifest = next, false, false
+	w.committed = next
+	w.replacesDamagedManifest = false
 	return nil
 }
 
@@ -256,9 +314,11 @@ func (w *Writer) uploadBatch(ctx context.Context, snapshot Snapshot) (isComplete
 			_ = w.deleteObjects(ctx, w.committed.epochs[0].formatPrefix(), "", func(string) bool { return true })
 		}
 	}()
-	uploads, listDeletedSegments := make([]*logUpload, len(snapshot.Sources)), w.newDeletedSegmentLister(ctx, snapshot.Sources)
+	uploads := make([]*logUpload, len(snapshot.Sources))
+	committedLogs := mapLogs(w.committed.logs)
 	for index, source := range snapshot.Sources {
-		upload := &logUpload{Writer: w, source: source, age: snapshot.Age, log: FindLog(w.committed.logs, source.Name), scan: w.scans[source.Name], listDeletedSegments: listDeletedSegments}
+		upload := &logUpload{Writer: w, source: source, age: snapshot.Age, log: committedLogs[source.Name], scan: w.scans[source.Name]}
+		upload.log.Name = source.Name
 		if upload.scan == nil {
 			upload.scan, upload.checksTables = &segmentScan{last: upload.log.Catalog.End.Position}, true
 			w.scans[source.Name] = upload.scan
@@ -276,7 +336,7 @@ func (w *Writer) uploadBatch(ctx context.Context, snapshot Snapshot) (isComplete
 	})
 	isComplete = !hasBacklog.Load()
 	if err == nil && isComplete {
-		err = w.runUploads(ctx, uploads, (*logUpload).uploadPiece)
+		err = w.uploadPieces(ctx, snapshot, uploads)
 	}
 	if err != nil {
 		return false, err
@@ -288,7 +348,7 @@ func (w *Writer) uploadBatch(ctx context.Context, snapshot Snapshot) (isComplete
 	}
 	if isComplete {
 		hasSameLogs := slices.EqualFunc(next.logs, next.point.Logs, func(a, b Log) bool { return slices.Equal(a.pieces, b.pieces) && a.Catalog.Equal(b.Catalog) })
-		if hasSameLogs && !w.isManifestLost && !snapshot.IsStateChanged(next.point.State) {
+		if hasSameLogs && !w.isPointOutdated && !snapshot.IsStateChanged(next.point.State) {
 			return true, nil
 		}
 		next.point = Point{State: snapshot.EncodeState(next.logs), Logs: next.logs}
@@ -297,19 +357,35 @@ func (w *Writer) uploadBatch(ctx context.Context, snapshot Snapshot) (isComplete
 		return false, err
 	}
 	isCommitting = true
-	return isComplete, w.commitManifest(ctx, next)
+	err = w.commitManifest(ctx, next)
+	w.isPointOutdated = w.isPointOutdated && (err != nil || !isComplete)
+	return isComplete, err
+}
+
+func (w *Writer) uploadPieces(ctx context.Context, snapshot Snapshot, uploads []*logUpload) error {
+	bundles := w.newBundler(snapshot, uploads)
+	err := w.runUploads(ctx, uploads, func(upload *logUpload, ctx context.Context) error { return upload.uploadPiece(ctx, bundles) })
+	if err != nil || bundles == nil {
+		return err
+	}
+	return uploads[0].createBundle(ctx, bundles.takeBundle())
 }
 
 func (w *Writer) runUploads(ctx context.Context, uploads []*logUpload, run func(*logUpload, context.Context) error) error {
+	return w.runConcurrently(ctx, len(uploads), func(ctx context.Context, index int) error {
+		if err := run(uploads[index], ctx); err != nil {
+			return fmt.Errorf("log %s: %w", uploads[index].source.Name, err)
+		}
+		return nil
+	})
+}
+
+// runConcurrently calls run for each index below count, and returns the first error.
+func (w *Writer) runConcurrently(ctx context.Context, count int, run func(ctx context.Context, index int) error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(w.config.Concurrency)
-	for _, upload := range uploads {
-		group.Go(func() error {
-			if err := run(upload, ctx); err != nil {
-				return fmt.Errorf("log %s: %w", upload.source.Name, err)
-			}
-			return nil
-		})
+	group.SetLimit(max(w.config.LogConcurrency, w.config.Concurrency))
+	for index := range count {
+		group.Go(func() error { return run(ctx, index) })
 	}
 	return group.Wait()
 }

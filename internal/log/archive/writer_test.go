@@ -15,6 +15,7 @@ import (
 )
 
 func TestArchiveConvergesAfterAFailureOfEachRequest(t *testing.T) {
+	t.Parallel()
 	for name, failure := range map[string]struct{ takesEffect, endsWriter bool }{
 		"refused": {}, "answer lost": {takesEffect: true}, "crash before": {endsWriter: true}, "crash after": {takesEffect: true, endsWriter: true},
 	} {

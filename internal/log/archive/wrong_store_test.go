@@ -2,9 +2,7 @@ package archive
 
 import (
 	"context"
-	"errors"
 	"iter"
-	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,59 +10,62 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kolvana/realmlog/internal/base/knownissue"
-	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/event"
-	"github.com/kolvana/realmlog/internal/log/eventlog"
-	"github.com/kolvana/realmlog/internal/log/eventlog/eventlogtest"
 	"github.com/kolvana/realmlog/internal/objectstore"
-	"github.com/kolvana/realmlog/internal/objectstore/objectstoretest"
 )
 
-// copyObjects returns a store with the objects whose keys contain substring.
-func (f *fixture) copyObjects(substring string) *objectstoretest.Memory {
-	copied := new(objectstoretest.Memory)
-	for _, key := range f.listKeys(substring) {
-		content, err := f.store.Read(f.t.Context(), key)
-		require.NoError(f.t, err)
-		require.NoError(f.t, copied.Create(f.t.Context(), key, content))
-	}
-	return copied
-}
-
-func TestNothingIsArchivedToAMountPointWithOldObjects(t *testing.T) {
+func TestNothingIsArchivedToAnEarlierCopyOrAnotherStore(t *testing.T) {
 	t.Parallel()
-	for name, substring := range map[string]string{"stray manifest": manifestsDirectory, "earlier copy of the archive": ""} {
+	for name, test := range map[string]struct {
+		copied              string
+		isRestored, lacksID bool
+	}{
+		"empty store": {copied: "nothing"}, "stray manifests": {copied: manifestsDirectory}, "earlier copy": {},
+		"earlier copy after a restore": {isRestored: true}, "earlier copy of format version 2": {lacksID: true},
+	} {
 		t.Run(name, func(t *testing.T) {
-			f := newSensorFixture(t, 3300)
+			f := newSensorFixture(t, 2200)
 			writer, mount := f.newMountedWriter()
-			f.archiveAndClean(writer, 10)
-			f.archivedHistory = testHistory
-			mounted, unmounted := f.store, f.copyObjects(substring)
-			if substring == "" {
-				f.inherited = f.archiveAndClean(writer, 1100).Catalog
-			} else {
-				// The manifest of a failed commit has the sequence that the next epoch uses in the mounted store.
-				stray := writer.committed
-				stray.epochs = []epoch{{firstSequence: 1, writerID: "failed"}}
-				require.NoError(t, unmounted.Replace(t.Context(), writer.formatManifestKey(stray.sequence), stray.encode()))
+			f.archiveAndRecord(writer, 10)
+			mounted, unmounted := f.store, f.copyObjects(test.copied)
+			recorded := f.archiveAndRecord(writer, 20)
+			if test.lacksID {
+				f.record = Record{History: testHistory, Marks: map[string]event.Mark{f.logName: recorded.End()}}
 			}
 
 			f.store, mount.Store = unmounted, unmounted
-			require.Error(t, f.tryArchive(writer, 2200))
-			require.ErrorIs(t, f.tryArchive(writer, 2200), ErrMissing)
+			require.ErrorIs(t, f.tryArchive(writer, 30), ErrMissing)
+			if test.isRestored {
+				f.history = 2 * testHistory
+			}
 			require.ErrorIs(t, f.tryArchive(f.newWriter(), 2200), ErrMissing)
+			_, err := f.newWriter().Repair(t.Context(), f.buildSnapshot(2200), RepairOptions{DeclaresLoss: true})
+			require.ErrorIs(t, err, ErrMissing)
 
-			f.store, mount.Store = mounted, mounted
-			f.archiveAndClean(writer, 2200)
+			f.store = mounted
+			f.archiveAndClean(f.newWriter(), 2200)
 			f.requireRestorable(2200)
 
 			f.store = unmounted
-			require.NoError(t, f.store.Create(t.Context(), newArchiveKey, nil))
-			f.archiveAndClean(f.newWriter(), 3300)
-			f.requireRestorable(3300)
+			f.repairAndRecord(2200)
+			f.requireRestorable(2200)
+			// The replaced store has as many manifests, but not the new ID.
+			f.store = mounted
+			f.record.Sequence = 1
+			require.ErrorIs(t, f.tryArchive(f.newWriter(), 2200), ErrMissing)
 		})
 	}
+}
+
+func TestArchiveOfFormatVersion2GetsAnID(t *testing.T) {
+	t.Parallel()
+	f := newSensorFixture(t, 1100)
+	recorded := f.archiveAndRecord(f.newWriter(), 1100)
+	require.NoError(t, f.store.Delete(t.Context(), formatIDKey("hq", f.record.ID)))
+	f.record = Record{History: testHistory, Marks: map[string]event.Mark{f.logName: recorded.End()}}
+	require.Equal(t, recorded.Catalog, f.archiveAndRecord(f.newWriter(), 1100).Catalog)
+	require.NotEmpty(t, f.record.ID)
+	require.NoError(t, f.newReader(0, false).CheckRecord(t.Context(), "hq", f.record))
 }
 
 // flappingDirectory is a directory whose filesystem is mounted for listings and manifests, and for no other request.
@@ -123,63 +124,4 @@ func TestTwoUnmountsDuringOneUploadCommitNothing(t *testing.T) {
 	point, err := config.Reader.LoadPoint(t.Context(), "hq", testHistory)
 	require.NoError(t, err)
 	require.NoError(t, config.Reader.Verify(t.Context(), point.Logs, 1, skipPacing))
-}
-
-func TestUnrecordedPrefixIsReadableOnceItsObjectsAreCopiedBack(t *testing.T) {
-	t.Parallel()
-	f, lost, other := newSensorFixture(t, 2200), newSensorFixture(t, 2200), newFixture(t, eventlogtest.GenerateSensorEvents(2, 2200))
-	// The segments of another fleet have the same positions, and precede the lost ones in a listing.
-	other.history = testHistory / 2
-	for _, archived := range []*fixture{other, lost} {
-		archived.logName = "hq"
-		require.NoError(t, archived.tryArchive(archived.newWriter(), 2200))
-	}
-	deleted, err := f.log.EventLog().FindBlockBoundary(1100)
-	require.NoError(t, err)
-	restored, err := eventlog.Open(vfs.NewMemory(), "/log", eventlog.Options{})
-	require.NoError(t, errors.Join(err, restored.SkipTo(deleted), restored.Append(f.events[deleted.Position:])))
-	end, err := restored.MarkAt(restored.End())
-	require.NoError(t, err)
-	f.store, f.history = new(objectstoretest.Memory), 2*testHistory
-	require.NoError(t, f.store.Create(t.Context(), newArchiveKey, nil))
-	logs, err := f.newWriter().Archive(t.Context(), Snapshot{
-		Sources:     []Source{{Name: "hq", Events: restored, End: end, Deleted: deleted, HasNoOtherSource: true}},
-		EncodeState: func([]Log) []byte { return nil }, IsStateChanged: func([]byte) bool { return false },
-	})
-	require.NoError(t, err)
-	reader := f.newReader(0, false)
-	for _, copied := range []*fixture{other, lost} {
-		_, err = reader.FindSegment(logs[0].Catalog, 1)
-		require.True(t, event.IsLost(err), err)
-		for _, key := range copied.listKeys(segmentsDirectory) {
-			content, err := copied.store.Read(t.Context(), key)
-			require.NoError(t, errors.Join(err, f.store.Create(t.Context(), key, content)))
-		}
-	}
-	loaded, err := reader.LoadLog(logs[0])
-	require.NoError(t, err)
-	eventlogtest.RequireEvents(t, loaded.EventLog(), f.events)
-	require.NoError(t, reader.Verify(t.Context(), logs, math.MaxInt, skipPacing))
-}
-
-func TestKnownIssueNothingIsArchivedToAMountPointThatTheRealmCannotTellFromItsArchive(t *testing.T) {
-	t.Parallel()
-	for name, hasRecordedUpload := range map[string]bool{"copy with the last recorded upload": true, "no recorded upload": false} {
-		t.Run(name, func(t *testing.T) {
-			f := newSensorFixture(t, 2200)
-			writer, mount := f.newMountedWriter()
-			mounted, unmounted := f.store, new(objectstoretest.Memory)
-			if hasRecordedUpload {
-				f.archiveAndRecord(writer, 10)
-				unmounted = f.copyObjects("")
-			}
-			f.archiveAndClean(writer, 20)
-
-			f.store, mount.Store = unmounted, unmounted
-			err := f.tryArchive(f.newWriter(), 2200)
-			f.store = mounted
-			f.requireRestorable(20)
-			knownissue.ExpectFailure(t, err != nil, "a new writer uploads to the mount point of an unmounted archive")
-		})
-	}
 }

@@ -10,10 +10,11 @@ var digitValues = func() (values [256]uint8) {
 	return values
 }()
 
-// measureHexadecimal returns the count of hexadecimal digits at the start of text, or 0 if all are decimal.
+// measureHexadecimal returns the count of hexadecimal digits at the start of text, or 0 if the first
+// maxNumericBytes are decimal. Without that limit, each step in a long decimal text would scan all of its rest.
 func measureHexadecimal(text string) (count int) {
 	var highest uint8
-	for ; count < len(text) && digitValues[text[count]] != 0; count++ {
+	for ; count < len(text) && digitValues[text[count]] != 0 && (count < maxNumericBytes || highest > digitValues['9']); count++ {
 		highest = max(highest, digitValues[text[count]])
 	}
 	if highest <= digitValues['9'] {

@@ -3,6 +3,7 @@ package columnar
 const (
 	// recordRingEntries bounds the values of past events that are kept as references.
 	recordRingEntries = 1 << 15
+	minRingEntries    = recordRingEntries >> 8
 	maxRecordEntries  = 1 + 2*(2+maxLeafCount)
 	// recentRecordCount events can replace the stream's previous one as the reference.
 	recentRecordCount = 16
@@ -27,6 +28,10 @@ func (r *recordRing) locateEntry(number uint32) *entry { return &r.entries[numbe
 
 func (r *recordRing) addEntry(added *entry) {
 	if len(r.entries) < recordRingEntries {
+		if count := len(r.entries); count == cap(r.entries) {
+			// The growth of append would exceed the ring by a quarter.
+			r.entries = append(make([]entry, 0, max(2*count, minRingEntries)), r.entries...)
+		}
 		r.entries = append(r.entries, *added)
 	} else {
 		*r.locateEntry(r.end) = *added

@@ -241,14 +241,19 @@ func (l *Log) Drop(positions Range) error {
 // file, verifies their chain hashes, and returns their range. positions must be
 // absent and consist of whole blocks. Unless it is nil, pace is called after each request.
 // If the committed mark previous directly precedes positions, the Remote need not have any earlier event.
-func (l *Log) Fill(previous event.Mark, positions Range, pace func(byteCount int) error) (_ Range, err error) {
+func (l *Log) Fill(previous event.Mark, positions Range, pace func(byteCount int) error) (Range, error) {
+	return l.FillFrom(l.remote, previous, positions, pace)
+}
+
+// FillFrom is Fill with another Remote, which must have only committed blocks.
+func (l *Log) FillFrom(remote Remote, previous event.Mark, positions Range, pace func(byteCount int) error) (_ Range, err error) {
 	generation := l.state.Load().generation
 	if previous.Position+1 != positions.First || l.HasLocalMark(previous.Position) {
 		if previous, err = l.MarkAt(positions.First - 1); err != nil {
 			return Range{}, err
 		}
 	}
-	data, index, end, err := l.fetchSegmentFile(previous, positions.Last, pace)
+	data, index, end, err := l.fetchSegmentFile(remote, previous, positions.Last, pace)
 	if err != nil {
 		return Range{}, err
 	}
@@ -294,11 +299,11 @@ func (l *Log) commitFill(previous, end event.Mark, filled Range, index segmentIn
 }
 
 // fetchSegmentFile returns the content and the index of a segment file that follows previous and ends by position last.
-func (l *Log) fetchSegmentFile(previous event.Mark, last api.Position, pace func(byteCount int) error) (data []byte, index segmentIndex, end event.Mark, err error) {
+func (l *Log) fetchSegmentFile(remote Remote, previous event.Mark, last api.Position, pace func(byteCount int) error) (data []byte, index segmentIndex, end event.Mark, err error) {
 	for err == nil && (len(index) == 0 || previous.Position < last && int64(len(data)) < l.segmentBytes) {
 		var headers []Header
 		offset := len(data)
-		data, headers, err = l.fetchBlocks(data, Range{previous.Position + 1, last}, min(MaxFetchBytes, int(l.segmentBytes)-offset))
+		data, headers, err = l.fetchBlocksFrom(remote, data, Range{previous.Position + 1, last}, min(MaxFetchBytes, int(l.segmentBytes)-offset))
 		if err == nil && pace != nil {
 			err = pace(len(data) - offset)
 		}
@@ -317,6 +322,10 @@ func (l *Log) fetchSegmentFile(previous event.Mark, last api.Position, pace func
 	}
 	if err != nil {
 		return nil, nil, end, err
+	}
+	if !l.HasLocalMark(previous.Position) {
+		// Only remote has that mark, and the next file must continue it.
+		return data, index, previous, nil
 	}
 	expected, err := l.MarkAt(previous.Position)
 	if err != nil {

@@ -95,6 +95,8 @@ func (l *Log) runTransaction(build func(*transaction) error) error {
 	t := transactions.get()
 	defer t.release()
 	t.next, t.hasher, l.hasher = *l.state.Load(), l.hasher, nil
+	copy(t.next.earlierEnds[1:], t.next.earlierEnds[:])
+	t.next.earlierEnds[0] = t.next.end
 	if err := build(t); err != nil {
 		return err
 	}

@@ -135,7 +135,11 @@ func (b *Block) copySelected(selected *selection) (result Block) {
 
 // isFullAt reports whether the first count events are enough to seal the block.
 func (b *Block) isFullAt(count int) bool {
-	return count >= blockEvents || b.findRowOffset(count) >= blockRowBytes
+	return isBlockFull(count, b.findRowOffset(count))
+}
+
+func isBlockFull(eventCount, rowBytes int) bool {
+	return eventCount >= blockEvents || rowBytes >= blockRowBytes
 }
 
 // slicePrefix returns the events up to position last. Appending to the result does not modify b.

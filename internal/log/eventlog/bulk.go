@@ -25,6 +25,12 @@ func (l *Log) AlignToBlocks(positions Range, limit api.Position) Range {
 // DecodeEvents fills events, one for each position of h, apart from Position, History and Cursor. It appends
 // their strings and payloads to arena. Unlike a Block it builds no rows, and equal values can share memory.
 func (h Header) DecodeEvents(events []api.Event, arena []byte) ([]byte, error) {
+	arena, _, err := h.decodeEvents(events, arena)
+	return arena, err
+}
+
+// decodeEvents is DecodeEvents, and also returns how the data was encoded.
+func (h Header) decodeEvents(events []api.Event, arena []byte) ([]byte, textHint, error) {
 	d := sectionDecoders.get()
 	defer sectionDecoders.put(d)
 	defer d.releaseReferences(len(events))
@@ -33,7 +39,7 @@ func (h Header) DecodeEvents(events []api.Event, arena []byte) ([]byte, error) {
 	err := d.decodeColumns(h.sections, AllColumns, len(events))
 	arena, d.text.arena = d.text.arena, pooledArena
 	if err != nil {
-		return arena, fmt.Errorf("%w: block %v: %w", bincodec.ErrCorrupt, h.Range(), err)
+		return arena, hintNone, fmt.Errorf("%w: block %v: %w", bincodec.ErrCorrupt, h.Range(), err)
 	}
 	var commitTime time.Time
 	for index := range events {
@@ -47,5 +53,5 @@ func (h Header) DecodeEvents(events []api.Event, arena []byte) ([]byte, error) {
 		decoded.Binary, decoded.Seal, decoded.EndsAppend = flags&flagBinary != 0, flags&flagSeal != 0, flags&flagEndsAppend != 0
 		decoded.Version, decoded.Time = api.Version(d.versions[index]), commitTime
 	}
-	return arena, nil
+	return arena, d.text.lastHint, nil
 }

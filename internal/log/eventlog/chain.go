@@ -23,3 +23,10 @@ func (h *tailHasher) computeMark(tail *Block) event.Mark {
 	h.hashedBytes = len(tail.rows)
 	return tail.sumMark(h.hasher)
 }
+
+// addContinuation follows computeMark. It consumes the non-empty rows that will be appended to the tail, and returns their last mark.
+func (h *tailHasher) addContinuation(continuation *Block) event.Mark {
+	h.hasher.Write(continuation.rows)
+	h.hashedBytes += len(continuation.rows)
+	return continuation.sumMark(h.hasher)
+}

@@ -40,10 +40,11 @@ var sectionEncoders pool[sectionEncoder]
 var streamHashSeed = maphash.MakeSeed()
 
 // encodeSections appends the header, ID and payload sections of the events of block from startIndex.
-func encodeSections(buffer []byte, block *Block, startIndex int) []byte {
+func encodeSections(buffer []byte, block *Block, startIndex int, isPlain bool, dataHint textHint) []byte {
 	e, count := sectionEncoders.get(), block.Len()-startIndex
 	defer sectionEncoders.put(e)
 	defer e.releaseReferences(count)
+	e.isPlain = isPlain
 	var view row
 	for index := range count {
 		block.readRow(startIndex+index, &view)
@@ -53,9 +54,9 @@ func encodeSections(buffer []byte, block *Block, startIndex int) []byte {
 	}
 	e.plain = e.appendHeaders(e.plain[:0], count)
 	buffer = e.appendSection(buffer, e.plain)
-	e.plain = e.appendColumn(e.plain[:0], e.ids[:count], nil)
+	e.plain = e.appendColumn(e.plain[:0], e.ids[:count], nil, hintNone)
 	buffer = e.appendSection(buffer, e.plain)
-	e.plain = e.appendColumn(e.appendColumn(e.plain[:0], e.metadata[:count], e.runIndexes[:]), e.data[:count], e.runIndexes[:])
+	e.plain = e.appendColumn(e.appendColumn(e.plain[:0], e.metadata[:count], e.runIndexes[:], hintNone), e.data[:count], e.runIndexes[:], dataHint)
 	return e.appendSection(buffer, e.plain)
 }
 
@@ -65,7 +66,7 @@ func (e *sectionEncoder) appendHeaders(buffer []byte, count int) []byte {
 	for _, micros := range e.micros[:count] {
 		buffer, previous = binary.AppendUvarint(buffer, uint64(micros-previous)), micros
 	}
-	return e.appendColumn(e.appendStreams(buffer, count), e.types[:count], nil)
+	return e.appendColumn(e.appendStreams(buffer, count), e.types[:count], nil, hintNone)
 }
 
 func (e *sectionEncoder) appendStreams(buffer []byte, count int) []byte {
@@ -91,7 +92,7 @@ func (e *sectionEncoder) appendStreams(buffer []byte, count int) []byte {
 	for _, version := range firstVersions[:runCount] {
 		buffer = binary.AppendUvarint(buffer, uint64(version))
 	}
-	return e.appendColumn(buffer, e.runNames[:runCount], nil)
+	return e.appendColumn(buffer, e.runNames[:runCount], nil, hintNone)
 }
 
 type sectionDecoder struct {

@@ -17,6 +17,8 @@ type compressor struct {
 	encoder *zstd.Encoder
 	decoder *zstd.Decoder
 	scratch []byte
+	// isPlain selects the Plain encoding.
+	isPlain bool
 }
 
 // requireCodec panics on err, which only invalid constant options can cause.
@@ -29,7 +31,7 @@ func requireCodec[T any](value T, err error) T {
 
 // compress returns plain or its zstd frame, whichever is shorter. The result is valid until the next call.
 func (c *compressor) compress(plain []byte) []byte {
-	if len(plain) < minCompressibleBytes {
+	if c.isPlain || len(plain) < minCompressibleBytes {
 		return plain
 	}
 	if c.encoder == nil {

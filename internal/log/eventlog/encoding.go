@@ -37,12 +37,30 @@ type Header struct {
 	sections []byte
 }
 
-// encodeBlock appends the encoding of the events of block that follow header.Previous.
+// Encoding selects how a fragment is encoded. All have one format, and a sealed block is always Compressed.
+type Encoding uint8
+
+const (
+	// Compressed is for fragments that cross a link or are kept.
+	Compressed Encoding = iota
+	// Plain copies each column as it is. For a live batch that takes a small part of the time, and about four times the bytes.
+	Plain
+)
+
 func encodeBlock(buffer []byte, block *Block, header Header) []byte {
+	return Compressed.encode(buffer, block, header)
+}
+
+// encode appends the encoding of the events of block that follow header.Previous.
+func (e Encoding) encode(buffer []byte, block *Block, header Header) []byte {
+	return e.encodeWithHint(buffer, block, header, hintNone)
+}
+
+func (e Encoding) encodeWithHint(buffer []byte, block *Block, header Header, dataHint textHint) []byte {
 	start := len(buffer)
 	buffer = append(buffer, make([]byte, prefixBytes)...)
 	buffer = bincodec.AppendBool(event.AppendMark(event.AppendMark(buffer, header.Previous), header.End), header.IsSealed)
-	buffer = encodeSections(buffer, block, int(header.Previous.Position-block.previous.Position))
+	buffer = encodeSections(buffer, block, int(header.Previous.Position-block.previous.Position), e == Plain && !header.IsSealed, dataHint)
 	raw := buffer[start:]
 	copy(raw[magicOffset:], blockMagic)
 	raw[versionOffset] = formatVersion

@@ -30,7 +30,7 @@ func BenchmarkEncodeSections(b *testing.B) {
 	for b.Loop() {
 		encoded = encoded[:0]
 		for index := range blocks {
-			encoded = encodeSections(encoded, &blocks[index], 0)
+			encoded = encodeSections(encoded, &blocks[index], 0, false, hintNone)
 		}
 	}
 	eventCount := float64(len(blocks) * blockEvents)

@@ -40,7 +40,7 @@ func ExpandBlock(t testing.TB, raw []byte) []byte {
 }
 
 func requireColumnRoundTrip(t require.TestingT, values [][]byte, runIndexes []uint16) []byte {
-	encoded := new(textEncoder).appendColumn(nil, values, runIndexes)
+	encoded := new(textEncoder).appendColumn(nil, values, runIndexes, hintNone)
 	reader, decoded := bincodec.NewReader(encoded), make([][]byte, len(values))
 	new(textDecoder).readColumn(reader, textColumn{values: decoded, runIndexes: runIndexes})
 	require.NoError(t, reader.Finish())

@@ -14,11 +14,16 @@ import (
 // or before the next block boundary. ParseHeader splits the result. Damaged
 // blocks are never returned.
 func (l *Log) Export(buffer []byte, positions Range, maxBytes int) ([]byte, api.Position, error) {
+	return l.ExportAs(Compressed, buffer, positions, maxBytes)
+}
+
+// ExportAs is Export with a choice of the encoding of a local fragment.
+func (l *Log) ExportAs(encoding Encoding, buffer []byte, positions Range, maxBytes int) ([]byte, api.Position, error) {
 	if end := l.ReadableEnd(); positions.First == 0 || positions.First > positions.Last || positions.Last > end {
 		return buffer, 0, fmt.Errorf("%w: positions %v, log end %d", ErrOutOfRange, positions, end)
 	}
 	l.layoutMutex.RLock()
-	result, last, err := l.exportLocal(l.state.Load(), buffer, positions, maxBytes)
+	result, last, err := l.exportLocal(l.state.Load(), encoding, buffer, positions, maxBytes)
 	l.layoutMutex.RUnlock()
 	if errors.Is(err, ErrNotLocal) {
 		return l.exportRemote(buffer, positions, maxBytes)
@@ -26,7 +31,7 @@ func (l *Log) Export(buffer []byte, positions Range, maxBytes int) ([]byte, api.
 	return result, last, err
 }
 
-func (l *Log) exportLocal(current *state, buffer []byte, positions Range, maxBytes int) ([]byte, api.Position, error) {
+func (l *Log) exportLocal(current *state, encoding Encoding, buffer []byte, positions Range, maxBytes int) ([]byte, api.Position, error) {
 	if err := l.checkLocal(current, positions.First); err != nil {
 		return buffer, 0, err
 	}
@@ -48,24 +53,19 @@ func (l *Log) exportLocal(current *state, buffer []byte, positions Range, maxByt
 			return result, last.End.Position, err
 		}
 	}
-	return l.exportFragment(current, buffer, positions)
+	return l.exportFragment(current, encoding, buffer, positions)
 }
 
-func (l *Log) exportFragment(current *state, buffer []byte, positions Range) ([]byte, api.Position, error) {
+func (l *Log) exportFragment(current *state, encoding Encoding, buffer []byte, positions Range) ([]byte, api.Position, error) {
 	block, err := l.readBlock(current, positions.First, AllColumns)
 	if err != nil {
 		return buffer, 0, err
 	}
 	block = block.slicePrefix(min(block.Last(), positions.Last))
-	header := Header{Previous: block.slicePrefix(positions.First - 1).computeMark()}
+	header := Header{Previous: current.computeMarkAt(block, positions.First-1), End: current.computeMarkAt(block, block.Last())}
 	// A whole pending block is exported as it will be stored.
 	header.IsSealed = positions.First == block.First() && block.isFullAt(block.Len())
-	if block.Last() == current.end.Position {
-		header.End = current.end
-	} else {
-		header.End = block.computeMark()
-	}
-	return encodeBlock(buffer, block, header), block.Last(), nil
+	return encoding.encode(buffer, block, header), block.Last(), nil
 }
 
 // selectAdjacent returns the first block and those that follow it without a gap

@@ -40,6 +40,8 @@ var (
 // durable and is now damaged: the log keeps its length and reports a range to
 // repair. Above it, the block is a torn write, and the log ends before it.
 //
+// With a Journal, events are also durable without a Sync. Open then continues the files with its records.
+//
 // A log may be sparse. Reads of absent ranges, and of positions beyond End, use its Remote.
 //
 // Append, AppendBlock, SkipTo and Truncate are for one writer at a time. All other
@@ -51,7 +53,9 @@ type Log struct {
 	segmentBytes        int64
 	encodesInBackground bool
 	// remote may be nil.
-	remote  Remote
+	remote Remote
+	// journal may be nil.
+	journal Journal
 	fetched fetchedRanges
 
 	state            atomic.Pointer[state]
@@ -100,6 +104,36 @@ type state struct {
 	pending []*Block
 	tail    Block
 	end     event.Mark
+	// earlierEnds has the ends before the last appends, newest first. Peers and watermarks
+	// mostly name those positions, and computing such a mark hashes the whole tail.
+	earlierEnds [6]event.Mark
+}
+
+// findKnownMark returns the mark of a position in memory, if that needs no hashing.
+func (s *state) findKnownMark(position api.Position) (_ event.Mark, found bool) {
+	if position == s.end.Position {
+		return s.end, true
+	}
+	if position < s.tail.previous.Position {
+		return event.Mark{}, false
+	}
+	for _, mark := range s.earlierEnds {
+		if mark.Position == position {
+			return mark, true
+		}
+	}
+	return s.tail.previous, position == s.tail.previous.Position
+}
+
+// computeMarkAt returns the mark of position, which block has or directly follows.
+func (s *state) computeMarkAt(block *Block, position api.Position) event.Mark {
+	if mark, found := s.findKnownMark(position); found {
+		return mark
+	}
+	if position == block.previous.Position {
+		return block.previous
+	}
+	return block.slicePrefix(position).computeMark()
 }
 
 func (s *state) activeStart() api.Position { return s.segmentStarts[len(s.segmentStarts)-1] }

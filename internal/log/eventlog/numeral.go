@@ -13,8 +13,6 @@ const (
 	digitCountMask = 1<<digitCountBits - 1
 )
 
-func isDigit(character byte) bool { return character-'0' <= 9 }
-
 // parseNumeral parses the leading digits of text, of which there may be none.
 func parseNumeral(text []byte) (numeral uint32, digitCount int) {
 	var word uint64
@@ -34,6 +32,12 @@ func countLeadingDigits(word uint64) int {
 	// Each byte becomes its digit's value. The addition sets the high bit of a byte above 9.
 	word ^= 0x3030303030303030
 	return bits.TrailingZeros64((word+0x7676767676767676|word)&0x8080808080808080) >> 3
+}
+
+// countLeadingNonDigits returns the count of bytes before the first digit in word, which is 8 without one.
+func countLeadingNonDigits(word uint64) int {
+	word ^= 0x3030303030303030
+	return bits.TrailingZeros64(^(word&0x7f7f7f7f7f7f7f7f+0x7676767676767676|word)&0x8080808080808080) >> 3
 }
 
 // combineDigits returns the numeral of the first digitCount bytes of word.

@@ -30,6 +30,8 @@ type Options struct {
 	EncodeInBackground bool
 	// Remote, unless nil, reads the positions that the log does not store.
 	Remote Remote
+	// Journal, unless nil, enables AddToJournal. A log that has used one lacks events without it.
+	Journal Journal
 }
 
 // Open opens or creates the log in directory. It reads only the last synced
@@ -39,6 +41,7 @@ type Options struct {
 func Open(filesystem vfs.FS, directory string, options Options) (*Log, error) {
 	l := &Log{fs: filesystem, directory: directory, cache: options.Cache, segmentBytes: max(1, cmp.Or(options.SegmentBytes, defaultSegmentBytes))}
 	l.encodesInBackground, l.remote = options.EncodeInBackground, options.Remote
+	l.journal = options.Journal
 	if l.cache == nil {
 		l.cache = NewCache(defaultCacheBytes)
 	}
@@ -85,7 +88,10 @@ func (l *Log) recoverState() error {
 	if err := l.rewriteTailFile(int64(tailBytes)); err != nil {
 		return err
 	}
-	return l.removeExcess(recovered)
+	if err := l.removeExcess(recovered); err != nil {
+		return err
+	}
+	return l.replayJournal()
 }
 
 // rewriteRange writes the bytes of file from start to end again, so that the next

@@ -207,8 +207,8 @@ func (l *Log) readExtents(current *state, buffer []byte, extents segmentIndex) (
 
 // MarkAt returns the mark of any position from 0 to ReadableEnd.
 func (l *Log) MarkAt(position api.Position) (event.Mark, error) {
-	if current := l.state.Load(); position == current.end.Position {
-		return current.end, nil
+	if mark, found := l.state.Load().findKnownMark(position); found {
+		return mark, nil
 	}
 	tail, err := l.readAnyTailAt(position)
 	if err != nil {

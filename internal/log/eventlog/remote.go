@@ -59,7 +59,7 @@ func (l *Log) ReadBlocks(buffer []byte, positions Range, maxBytes int) ([]byte, 
 	if first == 0 {
 		first = block.First()
 	}
-	buffer, _, err = l.exportLocal(current, buffer, Range{first, min(max(positions.First, positions.Last), current.end.Position)}, maxBytes)
+	buffer, _, err = l.exportLocal(current, Compressed, buffer, Range{first, min(max(positions.First, positions.Last), current.end.Position)}, maxBytes)
 	return buffer, err
 }
 
@@ -92,11 +92,15 @@ func (l *Log) readAnyTailAt(position api.Position) (*Block, error) {
 }
 
 // fetchBlocks calls the Remote and validates its result, which has at least one block.
-func (l *Log) fetchBlocks(buffer []byte, positions Range, maxBytes int) (_ []byte, headers []Header, _ error) {
-	if l.remote == nil {
+func (l *Log) fetchBlocks(buffer []byte, positions Range, maxBytes int) ([]byte, []Header, error) {
+	return l.fetchBlocksFrom(l.remote, buffer, positions, maxBytes)
+}
+
+func (l *Log) fetchBlocksFrom(remote Remote, buffer []byte, positions Range, maxBytes int) (_ []byte, headers []Header, _ error) {
+	if remote == nil {
 		return buffer, nil, fmt.Errorf("event log %s, position %d: %w", l.directory, positions.First, ErrNotLocal)
 	}
-	extended, err := l.remote.ReadBlocks(buffer, positions, min(maxBytes, MaxFetchBytes))
+	extended, err := remote.ReadBlocks(buffer, positions, min(maxBytes, MaxFetchBytes))
 	if err != nil {
 		return buffer, nil, err
 	}

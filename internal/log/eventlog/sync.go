@@ -16,6 +16,8 @@ const tailFileName = "tail"
 // syncState describes the content of the tail file.
 type syncState struct {
 	sealedEnd, end api.Position
+	// journaledEnd is the end of the records that were added to the Journal since, or 0.
+	journaledEnd api.Position
 	// tailBytes is the length of the valid records.
 	tailBytes int64
 	// isUncertain forces the next Sync. It is set by Open, because the previous process

@@ -23,22 +23,51 @@ const (
 )
 
 // memberList has the values of a column that use one template.
-type memberList struct{ indexes, predecessors []int16 }
+type memberList struct {
+	indexes, predecessors []int16
+	// sorted has the indexes of all values by template, and ends the end of each template's in it.
+	sorted [blockEvents]int16
+	ends   [256]int16
+	// memberCounts is zero between calls.
+	memberCounts [blockEvents]int16
+}
 
-// collectMembers fills m. runIndexes identifies each value's stream, or is nil.
-func (m *memberList) collectMembers(assignments []byte, templateIndex int, runIndexes []uint16) {
-	m.indexes, m.predecessors = m.indexes[:0], m.predecessors[:0]
-	var memberCounts [blockEvents]int16
+// sortByTemplate precedes collectMembers. The parameter assignments has the template of each value.
+func (m *memberList) sortByTemplate(assignments []byte) {
+	clear(m.ends[:])
+	for _, assigned := range assignments {
+		m.ends[assigned]++
+	}
+	var start int16
+	for index := 0; int(start) < len(assignments); index++ {
+		m.ends[index], start = start, start+m.ends[index]
+	}
 	for index, assigned := range assignments {
-		if int(assigned) != templateIndex {
-			continue
+		m.sorted[m.ends[assigned]] = int16(index)
+		m.ends[assigned]++
+	}
+}
+
+// collectMembers fills m.indexes and m.predecessors. runIndexes identifies each value's stream, or is nil.
+func (m *memberList) collectMembers(templateIndex int, runIndexes []uint16) {
+	var start int16
+	if templateIndex > 0 {
+		start = m.ends[templateIndex-1]
+	}
+	// The end of a template after the last used one is 0.
+	m.indexes, m.predecessors = m.sorted[start:max(start, m.ends[templateIndex])], m.predecessors[:0]
+	if runIndexes == nil {
+		for range m.indexes {
+			m.predecessors = append(m.predecessors, noPredecessor)
 		}
-		m.indexes = append(m.indexes, int16(index))
-		predecessor := int16(noPredecessor)
-		if runIndexes != nil {
-			predecessor, memberCounts[runIndexes[index]] = memberCounts[runIndexes[index]]-1, int16(len(m.indexes))
-		}
-		m.predecessors = append(m.predecessors, predecessor)
+		return
+	}
+	for member, index := range m.indexes {
+		count := &m.memberCounts[runIndexes[index]]
+		m.predecessors, *count = append(m.predecessors, *count-1), int16(member+1)
+	}
+	for _, index := range m.indexes {
+		m.memberCounts[runIndexes[index]] = 0
 	}
 }
 
@@ -47,7 +76,7 @@ type templateEncoder struct {
 	indexByKey  map[string]byte
 	assignments []byte
 	members     memberList
-	text        []byte
+	key         [paddedOffsetMask + 8]byte
 	padded      paddedValue
 }
 
@@ -61,7 +90,7 @@ func (e *templateEncoder) assignTemplates(values [][]byte) bool {
 		}
 		e.padded.setValue(value)
 		if index == 0 || !e.templates[current].matchValue(&e.padded) {
-			current = e.findTemplate(value)
+			current = e.findTemplate()
 			if !e.templates[current].matchValue(&e.padded) {
 				e.templates[current].addValue(value)
 			}
@@ -71,18 +100,20 @@ func (e *templateEncoder) assignTemplates(values [][]byte) bool {
 	return len(values) >= minTemplateValues*len(e.templates)
 }
 
-// findTemplate returns the index of the template of value, which it creates if necessary.
-func (e *templateEncoder) findTemplate(value []byte) byte {
-	key := e.text[:0]
-	for offset := 0; offset < len(value); offset++ {
-		character := value[offset]
-		if isDigit(character) {
-			_, digitCount := parseNumeral(value[offset:])
-			character, offset = slotMarker, offset+digitCount-1
+// findTemplate returns the index of the template of e.padded, which it creates if necessary.
+func (e *templateEncoder) findTemplate() byte {
+	offset, keyLength := 0, 0
+	for offset < e.padded.length {
+		word := e.padded.loadWord(offset)
+		binary.LittleEndian.PutUint64(e.key[keyLength&paddedOffsetMask:], word)
+		literalCount := countLeadingNonDigits(word)
+		offset, keyLength = offset+literalCount, keyLength+literalCount
+		if literalCount < 8 && offset < e.padded.length {
+			e.key[keyLength&paddedOffsetMask] = slotMarker
+			offset, keyLength = offset+countLeadingDigits(e.padded.loadWord(offset)), keyLength+1
 		}
-		key = append(key, character)
 	}
-	e.text = key
+	key := e.key[:keyLength-(offset-e.padded.length)]
 	index, found := e.indexByKey[string(key)]
 	if !found {
 		index = byte(len(e.templates))
@@ -98,9 +129,10 @@ func (e *templateEncoder) appendTemplates(buffer []byte, runIndexes []uint16) []
 	if len(e.templates) > 1 {
 		buffer = append(buffer, e.assignments...)
 	}
+	e.members.sortByTemplate(e.assignments)
 	for index := range e.templates {
 		if len(e.templates[index].slots) > 0 {
-			e.members.collectMembers(e.assignments, index, runIndexes)
+			e.members.collectMembers(index, runIndexes)
 		}
 		buffer = e.appendSlots(buffer, &e.templates[index])
 	}

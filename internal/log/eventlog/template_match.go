@@ -23,6 +23,8 @@ type template struct {
 	valueCount int
 	// steps matches the values that differ from the recorded ones only in varying slots.
 	steps []matchStep
+	// text is scratch memory.
+	text []byte
 }
 
 type templateSlot struct {
@@ -57,6 +59,10 @@ func (p *paddedValue) setValue(value []byte) {
 	p.text[p.length] = 0 // This ends a final number.
 }
 
+func (p *paddedValue) loadWord(offset int) uint64 {
+	return binary.LittleEndian.Uint64((*[8]byte)(p.text[offset&paddedOffsetMask:])[:])
+}
+
 // reset makes t the template of key, which it keeps, without values.
 func (t *template) reset(key []byte) {
 	slotCount := bytes.Count(key, []byte{slotMarker})
@@ -83,7 +89,7 @@ func (t *template) matchValue(value *paddedValue) bool {
 		if step.slot == nil {
 			continue
 		}
-		word := binary.LittleEndian.Uint64((*[8]byte)(value.text[offset&paddedOffsetMask:])[:])
+		word := value.loadWord(offset)
 		digitCount := countLeadingDigits(word)
 		if digitCount == 0 {
 			return false
@@ -122,7 +128,7 @@ func (t *template) addValue(value []byte) {
 // visitVaryingSlots calls visit with each slot in which values differ and the text
 // since the previous such slot, and last with the remaining text and nil.
 func (t *template) visitVaryingSlots(visit func(text []byte, slot *templateSlot)) {
-	text := make([]byte, 0, 128)
+	text := t.text[:0]
 	for index := range t.slots {
 		slot := &t.slots[index]
 		text = append(text, slot.literal...)
@@ -133,7 +139,8 @@ func (t *template) visitVaryingSlots(visit func(text []byte, slot *templateSlot)
 			text = text[:0]
 		}
 	}
-	visit(append(text, t.suffix...), nil)
+	t.text = append(text, t.suffix...)
+	visit(t.text, nil)
 }
 
 func (t *template) addSteps(text []byte, slot *templateSlot) {

@@ -18,14 +18,19 @@ const (
 	textTemplates
 )
 
+// textHint names the encoding that a column had at its origin, which spares another encoder the trials. Any value is safe.
+type textHint uint8
+
+const (
+	hintNone textHint = iota
+	hintPlain
+	hintTemplates
+)
+
 const (
 	uuidBytes     = 16
 	uuidTextBytes = 36
-	hexDigits     = "0123456789abcdef"
 )
-
-// uuidDigitOffsets has the offset of each byte's digit pair in the text of a UUID.
-var uuidDigitOffsets = [uuidBytes]uint8{0, 2, 4, 6, 9, 11, 14, 16, 19, 21, 24, 26, 28, 30, 32, 34}
 
 // packHexDigits converts the 8 characters in word to 4 bytes. The result
 // invalidBits is 0 only if all are lower-case hexadecimal digits.
@@ -37,6 +42,15 @@ func packHexDigits(word uint64) (packed uint32, invalidBits uint64) {
 	values = (values<<4 | values>>8) & 0x00ff00ff00ff00ff
 	values = (values | values>>8) & 0x0000ffff0000ffff
 	return uint32(values | values>>16), invalidBits
+}
+
+// unpackHexDigits reverses packHexDigits.
+func unpackHexDigits(packed uint32) uint64 {
+	const eachByte = 0x0101010101010101
+	values := (uint64(packed) | uint64(packed)<<16) & 0x0000ffff0000ffff
+	values = (values | values<<8) & 0x00ff00ff00ff00ff
+	values = (values>>4 | values<<8) & (0x0f * eachByte)
+	return values + '0'*eachByte + (values+6*eachByte)>>4&eachByte*('a'-'0'-10)
 }
 
 // packUUID appends the 16 bytes of text if it is a lower-case UUID.
@@ -60,12 +74,17 @@ func packUUID(buffer, text []byte) ([]byte, bool) {
 }
 
 func appendUUIDText(buffer, packed []byte) []byte {
-	buffer = append(buffer, "00000000-0000-0000-0000-000000000000"...)
-	text := buffer[len(buffer)-uuidTextBytes:]
-	for index, value := range packed {
-		offset := uuidDigitOffsets[index]
-		text[offset], text[offset+1] = hexDigits[value>>4], hexDigits[value&0xf]
-	}
+	order := binary.LittleEndian
+	buffer = slices.Grow(buffer, uuidTextBytes)[:len(buffer)+uuidTextBytes]
+	text := (*[uuidTextBytes]byte)(buffer[len(buffer)-uuidTextBytes:])
+	second, third := unpackHexDigits(order.Uint32(packed[4:])), unpackHexDigits(order.Uint32(packed[8:]))
+	order.PutUint64(text[:], unpackHexDigits(order.Uint32(packed)))
+	order.PutUint32(text[9:], uint32(second))
+	order.PutUint32(text[14:], uint32(second>>32))
+	order.PutUint32(text[19:], uint32(third))
+	order.PutUint32(text[24:], uint32(third>>32))
+	order.PutUint64(text[28:], unpackHexDigits(order.Uint32(packed[12:])))
+	text[8], text[13], text[18], text[23] = '-', '-', '-', '-'
 	return buffer
 }
 
@@ -76,7 +95,10 @@ type textEncoder struct {
 }
 
 // appendColumn appends values. runIndexes identifies the stream of each, or is nil.
-func (e *textEncoder) appendColumn(buffer []byte, values [][]byte, runIndexes []uint16) []byte {
+func (e *textEncoder) appendColumn(buffer []byte, values [][]byte, runIndexes []uint16, hint textHint) []byte {
+	if e.isPlain {
+		return appendPlain(buffer, values)
+	}
 	start := len(buffer)
 	buffer = append(append(buffer, textUUID), make([]byte, len(values))...)
 	uuidCount := 0
@@ -92,7 +114,7 @@ func (e *textEncoder) appendColumn(buffer []byte, values [][]byte, runIndexes []
 		}
 	}
 	if uuidCount == 0 {
-		return e.appendGeneral(buffer[:start], values, runIndexes)
+		return e.appendGeneral(buffer[:start], values, runIndexes, hint)
 	}
 	others := make([][]byte, 0, len(values)-uuidCount)
 	for index, value := range values {
@@ -100,11 +122,11 @@ func (e *textEncoder) appendColumn(buffer []byte, values [][]byte, runIndexes []
 			others = append(others, value)
 		}
 	}
-	return e.appendGeneral(buffer, others, nil)
+	return e.appendGeneral(buffer, others, nil, hint)
 }
 
-func (e *textEncoder) appendGeneral(buffer []byte, values [][]byte, runIndexes []uint16) []byte {
-	if len(values) < minTemplateValues || !e.assignTemplates(values) {
+func (e *textEncoder) appendGeneral(buffer []byte, values [][]byte, runIndexes []uint16, hint textHint) []byte {
+	if hint == hintPlain || len(values) < minTemplateValues || !e.assignTemplates(values) {
 		return appendPlain(buffer, values)
 	}
 	start := len(buffer)
@@ -112,7 +134,7 @@ func (e *textEncoder) appendGeneral(buffer []byte, values [][]byte, runIndexes [
 	// Bit packing loses to zstd where long values repeat. A trial is worth its time only if much could be saved.
 	const maxBytesWithoutTrial = 24
 	end := len(buffer)
-	if end-start <= len(values[0])+maxBytesWithoutTrial*len(values) {
+	if hint == hintTemplates || end-start <= len(values[0])+maxBytesWithoutTrial*len(values) {
 		return buffer
 	}
 	buffer = appendPlain(buffer, values)
@@ -152,6 +174,8 @@ type textDecoder struct {
 	arena []byte
 	// borrowsInput lets plain values refer to the input, which must then stay valid as long as they do.
 	borrowsInput bool
+	// lastHint describes the last column.
+	lastHint textHint
 }
 
 func (d *textDecoder) reset() { d.arena = d.arena[:0] }
@@ -188,6 +212,7 @@ func (d *textDecoder) extendArena(extended []byte) (value []byte) {
 }
 
 func (d *textDecoder) readGeneral(reader *bincodec.Reader, encoding byte, column textColumn) {
+	d.lastHint = hintPlain + textHint(min(encoding, 1))
 	switch encoding {
 	case textPlain:
 		d.readPlain(reader, column)
@@ -221,8 +246,9 @@ func (d *textDecoder) readTemplates(reader *bincodec.Reader, column textColumn) 
 			reader.Fail()
 		}
 	}
+	d.members.sortByTemplate(assignments)
 	for templateIndex := range int(templateCount) {
-		d.members.collectMembers(assignments, templateIndex, column.runIndexes)
+		d.members.collectMembers(templateIndex, column.runIndexes)
 		d.readSlots(reader)
 		// Values without slots share one copy.
 		value := d.extendArena(append(d.arena, d.suffix...))

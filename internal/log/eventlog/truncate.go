@@ -23,6 +23,9 @@ func (l *Log) Truncate(after api.Position) error {
 	if err := l.syncCurrentState(); err != nil || after >= l.End() {
 		return err
 	}
+	if err := l.resetJournal(); err != nil {
+		return err
+	}
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
 	next, err := l.buildTruncatedState(after)

@@ -33,6 +33,12 @@ func DeriveBranchID(id api.HistoryID, forkCount uint64) api.HistoryID {
 	return RemoveBranch(id) | api.HistoryID(1+forkCount%branchMask)
 }
 
+// DeriveAliasID returns the ID of history id in the stream reads after the loss of priority events with the given index.
+// It counts down through the upper half of the branches, which DeriveBranchID reaches only after 127 forks.
+func DeriveAliasID(id api.HistoryID, lossIndex int) api.HistoryID {
+	return RemoveBranch(id) | api.HistoryID(branchMask-lossIndex%(1<<(branchBits-1)))
+}
+
 // RemoveBranch returns the ID by which the origin knows history id.
 func RemoveBranch(id api.HistoryID) api.HistoryID { return id &^ branchMask }
 
@@ -44,13 +50,6 @@ func ExtractHash(id api.HistoryID) uint64 { return uint64(id >> branchBits) }
 
 // IsSpecific reports whether id names one history, unlike 0 and api.CurrentHistory.
 func IsSpecific(id api.HistoryID) bool { return id > api.CurrentHistory }
-
-// ParseFoundingID returns the history in founding_id, which is its name in the API of format version 1.
-// The UUID that a node of that version has returned names no history, so the result is then 0.
-func ParseFoundingID(text string) (id api.HistoryID) {
-	_ = id.UnmarshalText([]byte(text))
-	return id
-}
 
 // Start is a history with the position of its first event.
 type Start struct {

@@ -16,9 +16,10 @@ import (
 )
 
 const (
-	tokenVersion = 1
-	// maxTokenPoints is the limit on the sources of a merged order.
-	maxTokenPoints = 4096
+	// The version of the envelope tells a token with IsCompact from a full one.
+	fullTokenVersion, compactTokenVersion = 1, 2
+	// minPointBytes is the length of the shortest encoding of a point.
+	minPointBytes = 12
 	// holderMarker and checksumMarker precede those fields of a point that has them. They exceed the length of a realm name.
 	holderMarker, checksumMarker = 0xff, 0xfe
 	// bareMarker ends a token with IsBare, and offsetMarker precedes its Offset.
@@ -72,6 +73,9 @@ type Token struct {
 	Offset api.Cursor
 	// IsBare says that only Cursor decides. The replay began at a bare cursor, on a node that lacked the events from which Points are derived.
 	IsBare bool
+	// IsCompact says that the reader has received every matching event up to Cursor of the merged order,
+	// and that Points may omit any origin of which it has received no later one. So an invalid Cursor ends the replay.
+	IsCompact bool
 }
 
 func (t *Token) hasOffset() bool { return t.Offset != 0 && t.Cursor-t.Offset < MinOffsetStep }
@@ -90,13 +94,14 @@ func (t *Token) FindCursorIndex() (index api.Cursor, isKnown bool) {
 	return t.Cursor, t.Cursor < MinOffsetStep
 }
 
-func (t *Token) findIndex(realm string) (index int, isFound bool) {
+// FindIndex returns the index in Points that the point of realm has, or would have.
+func (t *Token) FindIndex(realm string) (index int, isFound bool) {
 	return slices.BinarySearchFunc(t.Points, realm, func(point Point, realm string) int { return strings.Compare(point.Realm, realm) })
 }
 
 // FindPoint returns the point of realm. Its Position is 0 if t has none.
 func (t *Token) FindPoint(realm string) Point {
-	if index, isFound := t.findIndex(realm); isFound {
+	if index, isFound := t.FindIndex(realm); isFound {
 		return t.Points[index]
 	}
 	return Point{Realm: realm}
@@ -104,7 +109,7 @@ func (t *Token) FindPoint(realm string) Point {
 
 // SetPoint replaces the point of point.Realm. It does not keep the memory of that name.
 func (t *Token) SetPoint(point Point) {
-	index, isFound := t.findIndex(point.Realm)
+	index, isFound := t.FindIndex(point.Realm)
 	if !isFound {
 		t.Points = slices.Insert(t.Points, index, Point{Realm: strings.Clone(point.Realm)})
 	}
@@ -116,7 +121,7 @@ func (t *Token) SetPoint(point Point) {
 
 // SetHolder sets the Holder of the point of realm, if t has one. SetPoint keeps it.
 func (t *Token) SetHolder(realm string, holder api.HistoryID) {
-	if index, isFound := t.findIndex(realm); isFound {
+	if index, isFound := t.FindIndex(realm); isFound {
 		t.Points[index].Holder = holder
 	}
 }
@@ -180,11 +185,24 @@ func (t *Token) Encode() api.Token {
 	if t.IsBare {
 		buffer = append(buffer, bareMarker)
 	}
-	return api.Token(base64.RawURLEncoding.EncodeToString(bincodec.EncodeEnvelope(tokenVersion, buffer)))
+	version := byte(fullTokenVersion)
+	if t.IsCompact {
+		version = compactTokenVersion
+	}
+	return api.Token(base64.RawURLEncoding.EncodeToString(bincodec.EncodeEnvelope(version, buffer)))
 }
 
-// DecodeToken decodes what Token.Encode returned. An empty text is the zero Token.
+// DecodeToken is DecodeAnyToken for a caller that needs the point of every origin.
 func DecodeToken(text api.Token) (Token, error) {
+	token, err := DecodeAnyToken(text)
+	if token.IsCompact {
+		return Token{}, api.Errorf(api.CodeInvalidArgument, "token %.40q is compact, so it resumes only the merged order; a replay from it with token_format=full returns a full one", text)
+	}
+	return token, err
+}
+
+// DecodeAnyToken decodes what Token.Encode returned. An empty text is the zero Token.
+func DecodeAnyToken(text api.Token) (Token, error) {
 	if text == "" {
 		return Token{}, nil
 	}
@@ -200,14 +218,15 @@ func decodeToken(text string) (Token, error) {
 	if err != nil {
 		return Token{}, err
 	}
-	payload, err := bincodec.DecodeEnvelope(envelope, tokenVersion)
+	payload, err := bincodec.DecodeEnvelope(envelope, compactTokenVersion)
 	if err != nil {
 		return Token{}, err
 	}
 	reader := bincodec.NewReader(payload)
 	token := Token{Realm: reader.Text(), History: readID(reader), Cursor: api.Cursor(reader.Uvarint())}
+	token.IsCompact = bincodec.EnvelopeVersion(envelope) == compactTokenVersion
 	pointCount := reader.Count()
-	if pointCount > maxTokenPoints {
+	if pointCount > reader.Len()/minPointBytes {
 		return Token{}, bincodec.ErrMalformed
 	}
 	token.Points = make([]Point, pointCount)
@@ -249,6 +268,9 @@ func decodeToken(text string) (Token, error) {
 		default:
 			return Token{}, bincodec.ErrMalformed
 		}
+	}
+	if token.IsCompact && (token.IsBare || token.Realm != "") {
+		return Token{}, bincodec.ErrMalformed
 	}
 	return token, reader.Finish()
 }

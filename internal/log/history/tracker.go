@@ -87,3 +87,14 @@ func (t *Tracker) passLateEvents(runs []deliveredRun, cursor api.Cursor) {
 		return
 	}
 }
+
+// TruncatePage returns the first eventCount events of page, which follows the valid token start, with the token that resumes after them.
+func TruncatePage(page api.EventPage, start api.Token, eventCount int) api.EventPage {
+	var tracker Tracker
+	tracker.Token, _ = DecodeToken(start)
+	tracker.AddPage(&page)
+	last := &page.Events[eventCount-1]
+	page.Events = page.Events[:eventCount:eventCount]
+	page.Token = tracker.EncodeThrough(last.Cursor, last.History, last.Position)
+	return page
+}

@@ -66,7 +66,7 @@ func (x *Index) evictFilters() {
 		current.free()
 	}
 	if len(evicted) > 0 {
-		x.resources.workAdded.Broadcast()
+		x.resources.requestMaintenance(x)
 		x.logFilterBudget()
 	}
 }

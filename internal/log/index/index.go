@@ -227,7 +227,7 @@ func (x *Index) SetStable(position api.Position) {
 	defer x.mutex.Unlock()
 	if spanIndex := x.findSpan(previous + 1); spanIndex < len(x.spans) {
 		if r, isRun := x.spans[spanIndex].(*run); isRun && r.last <= position {
-			x.resources.workAdded.Broadcast()
+			x.resources.requestMaintenance(x)
 		}
 	}
 }

@@ -160,7 +160,7 @@ func (x *Index) handleFlushFailure(err error) error {
 // unlockAndWake releases a maintenance mutex and wakes the workers that found it locked.
 func (x *Index) unlockAndWake(mutex *sync.Mutex) {
 	mutex.Unlock()
-	x.resources.workAdded.Broadcast()
+	x.resources.requestMaintenance(x)
 }
 
 // rebuildAnyGap requires rebuildMutex.

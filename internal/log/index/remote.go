@@ -31,6 +31,8 @@ const (
 	positionsRequest
 	namesRequest
 	candidatesRequest
+	// lastEventsRequest is namesRequest with the position of the last event of each stream. It needs format.V3.
+	lastEventsRequest
 )
 
 // maxResponsePositions bounds what one Request can ask for.
@@ -71,7 +73,7 @@ func ReadRequest(reader *bincodec.Reader) (r Request) {
 	r.MaxPositions, r.MaxStreams = readInt(reader), readInt(reader)
 	r.firstVersion, r.StreamPrefix = api.Version(reader.Uvarint()), reader.Text()
 	r.Types, r.streams = bincodec.ReadList(reader, (*bincodec.Reader).Text), bincodec.ReadList(reader, (*bincodec.Reader).Text)
-	if r.kind < headsRequest || r.kind > candidatesRequest || r.First == 0 || r.First > r.Last ||
+	if r.kind < headsRequest || r.kind > lastEventsRequest || r.First == 0 || r.First > r.Last ||
 		r.MaxPositions == 0 || r.MaxPositions > maxResponsePositions || r.kind != candidatesRequest && len(r.streams) == 0 {
 		reader.Fail()
 	}
@@ -120,6 +122,8 @@ func answerRequest(request *Request, spans []span) (response Response, err error
 		}
 	case namesRequest:
 		response.names, err = listStreamsIn(spans, listQuery{prefix: request.StreamPrefix, after: request.streams[0], count: request.MaxPositions, limit: request.Last})
+	case lastEventsRequest:
+		response, err = answerLastEvents(request, spans)
 	case candidatesRequest:
 		response.Candidates, err = spans[0].findCandidates(request.Query)
 	}

@@ -42,6 +42,8 @@ func (r *Request) isAnsweredBy(response *Response) bool {
 		return len(response.heads) == len(r.streams)
 	case positionsRequest:
 		return len(response.Positions) == r.MaxPositions
+	case lastEventsRequest:
+		return len(response.Positions) == len(response.names)
 	case candidatesRequest:
 		return response.CoveredCount > 0 && api.Position(response.CoveredCount) <= r.Last+1-r.First
 	default:

@@ -52,10 +52,14 @@ type Resources struct {
 
 	activeBytes, frozenBytes atomic.Int64
 	workAdded                notify.Broadcaster
-	failureLog               rate.Sometimes
-	filterBudgetLog          rate.Sometimes
+	// changedIndexes has, for each worker, the indexes that it must visit.
+	changedIndexes  [1 + maintenanceWorkerCount]notify.Queue[*Index]
+	failureLog      rate.Sometimes
+	filterBudgetLog rate.Sometimes
 	// isStopping aborts the writing of runs while Run waits for its workers.
 	isStopping atomic.Bool
+	// isRunning is true during Run. Without workers, changedIndexes would keep closed indexes.
+	isRunning atomic.Bool
 
 	mutex sync.Mutex
 	// indexes is copied on write.
@@ -117,7 +121,16 @@ func (r *Resources) register(x *Index) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.indexes = append(slices.Clip(r.indexes), x)
-	r.workAdded.Broadcast()
+	r.requestMaintenance(x)
+}
+
+func (r *Resources) requestMaintenance(x *Index) {
+	if r.isRunning.Load() {
+		for worker := range r.changedIndexes {
+			r.changedIndexes[worker].Add(x)
+		}
+		r.workAdded.Broadcast()
+	}
 }
 
 func (r *Resources) unregister(x *Index) {
@@ -156,11 +169,13 @@ const (
 // Run maintains the open indexes until ctx is canceled, and then returns nil.
 // It logs and retries failures, because the indexes stay correct without it.
 func (r *Resources) Run(ctx context.Context) error {
+	r.isRunning.Store(true)
+	defer r.isRunning.Store(false)
 	var workers sync.WaitGroup
 	// One worker only flushes, so that long merges cannot hold up a writer.
-	workers.Go(func() { r.runWorker(ctx, (*Index).flushIfIdle) })
-	for range maintenanceWorkerCount {
-		workers.Go(func() { r.runWorker(ctx, (*Index).Maintain) })
+	workers.Go(func() { r.runWorker(ctx, &r.changedIndexes[0], (*Index).flushIfIdle) })
+	for worker := range maintenanceWorkerCount {
+		workers.Go(func() { r.runWorker(ctx, &r.changedIndexes[1+worker], (*Index).Maintain) })
 	}
 	<-ctx.Done()
 	r.isStopping.Store(true)
@@ -171,14 +186,15 @@ func (r *Resources) Run(ctx context.Context) error {
 
 // runWorker calls step for the indexes in round-robin order, and sleeps while none has work.
 // It skips an index for retryDelay after a failure.
-func (r *Resources) runWorker(ctx context.Context, step func(*Index) (bool, error)) {
+func (r *Resources) runWorker(ctx context.Context, changed *notify.Queue[*Index], step func(*Index) (bool, error)) {
+	changed.Add(r.listIndexes()...)
 	var failed []*Index
 	var retry <-chan time.Time
 	for ctx.Err() == nil {
-		// A step that works changes a list of spans, which closes workAdded.
+		// A step that works changes a list of spans, which queues its index again.
 		workAdded := r.workAdded.Changed()
-		for _, x := range r.listIndexes() {
-			if ctx.Err() != nil || slices.Contains(failed, x) {
+		for _, x := range changed.TakeAll() {
+			if ctx.Err() != nil || x.closed.Load() || slices.Contains(failed, x) {
 				continue
 			}
 			if _, err := step(x); err != nil && ctx.Err() == nil {
@@ -192,6 +208,7 @@ func (r *Resources) runWorker(ctx context.Context, step func(*Index) (bool, erro
 		select {
 		case <-workAdded:
 		case <-retry:
+			changed.Add(failed...)
 			failed, retry = nil, nil
 		case <-ctx.Done():
 		}

@@ -80,7 +80,7 @@ func (x *Index) setSpans(spans []span) {
 	x.end.Store(uint64(findEnd(spans)))
 	x.frozenCount.Store(frozenCount)
 	x.setActiveBytes(activeBytes)
-	x.resources.workAdded.Broadcast()
+	x.resources.requestMaintenance(x)
 }
 
 func (x *Index) freezeActiveMemtable() {

@@ -283,7 +283,11 @@ func (f *fixture) drawRangeRequest(last int) RangeRequest {
 func (f *fixture) checkReadRange(request RangeRequest) {
 	filter := request.Filter
 	expected := f.events[request.First-1 : request.Last].selectEvents(func(event *api.Event) bool {
-		return strings.HasPrefix(event.Stream, filter.StreamPrefix) && (len(filter.Types) == 0 || slices.Contains(filter.Types, event.Type)) &&
+		hasPrefix := func(prefix string) bool { return strings.HasPrefix(event.Stream, prefix) }
+		if len(request.Prefixes) > 0 && !slices.ContainsFunc(request.Prefixes, hasPrefix) {
+			return false
+		}
+		return hasPrefix(filter.StreamPrefix) && (len(filter.Types) == 0 || slices.Contains(filter.Types, event.Type)) &&
 			!event.Time.Before(filter.Since) && (filter.Until.IsZero() || event.Time.Before(filter.Until))
 	})
 	remaining := request

@@ -170,6 +170,12 @@ func (l *Log) Fill(previous event.Mark, positions eventlog.Range, pace func(byte
 	return l.Log.Fill(previous, positions, pace)
 }
 
+// FillFrom is eventlog.Log.FillFrom.
+func (l *Log) FillFrom(remote eventlog.Remote, previous event.Mark, positions eventlog.Range, pace func(byteCount int) error) (eventlog.Range, error) {
+	defer l.reconcileIndex()
+	return l.Log.FillFrom(remote, previous, positions, pace)
+}
+
 func (l *Log) reconcileIndex() {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()

@@ -31,6 +31,8 @@ type Options struct {
 
 	// Locator, unless nil, finds the segments that the log does not store.
 	Locator Locator
+	// Journal is as in eventlog.Options.
+	Journal eventlog.Journal
 	// SplitSerial is nil if checkpoints omit no stream.
 	SplitSerial SplitSerialFunc
 
@@ -79,7 +81,7 @@ func Open(fs vfs.FS, directory string, options Options) (*Log, error) {
 	}
 	events, err := eventlog.Open(fs, directory, eventlog.Options{
 		Cache: options.Resources.blocks, SegmentBytes: options.Resources.segmentBytes, EncodeInBackground: options.Resources.encodeInBackground,
-		Remote: NewRemote(options.Locator),
+		Remote: NewRemote(options.Locator), Journal: options.Journal,
 	})
 	if err != nil {
 		return nil, err

@@ -103,6 +103,27 @@ func TestFilterReadsOnlyBlocksWithMatches(t *testing.T) {
 	require.LessOrEqual(t, indexReadCount, 2, "a hot stream's posting list is not read from its start")
 }
 
+func TestRangeWithPrefixesHasTheUnionOfTheirStreamsInOrder(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 27, 10_000)
+	f.appendToStreams(30_000, func(eventIndex int) string {
+		if eventIndex%7_000 == 5 {
+			return "r/rare"
+		}
+		return []string{"r/hot", "r/other", fmt.Sprint("r/cold-", eventIndex)}[eventIndex%3]
+	})
+	for _, prefixes := range [][]string{{"r/hot", "r/rare"}, {"r/absent", "r/rare"}, {"r/rare", "r/cold", "r/hot"}} {
+		for _, types := range [][]string{nil, {"r/r", "r/c", "r/o"}} {
+			for _, backward := range []bool{false, true} {
+				f.checkReadRange(RangeRequest{
+					First: 3, Last: f.log.End() - 2, Backward: backward, Filter: api.Filter{StreamPrefix: "r/", Types: types},
+					Prefixes: prefixes, MaxEvents: 700, MaxBytes: api.MaxPageBytes,
+				})
+			}
+		}
+	}
+}
+
 func TestBroadPrefixSkipsHistoryWithoutMatches(t *testing.T) {
 	t.Parallel()
 	const eventCount = 60_000

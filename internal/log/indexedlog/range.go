@@ -19,6 +19,9 @@ type RangeRequest struct {
 	// Backward starts at Last.
 	Backward bool
 	Filter   api.Filter
+	// Prefixes, unless it is empty, restricts Filter to the streams with one of them. Each extends
+	// Filter.StreamPrefix, which is not empty, and none starts with another.
+	Prefixes []string
 	// MaxEvents defaults to api.DefaultPageEvents.
 	MaxEvents int
 	// MaxBytes ends the page with the event at which the sum of Data and Metadata
@@ -75,7 +78,7 @@ func (l *Log) readRangePage(request RangeRequest) (RangePage, error) {
 		// The blocks beyond the end of the page would be fetched in vain.
 		query.MaxPositions = min(query.MaxPositions, 1+cmp.Or(request.MaxBytes, api.MaxPageBytes)/meanBytes)
 	}
-	positions, err := l.findMatches(&query)
+	positions, err := l.findMatchesWithin(&query, request.Prefixes)
 	if err == nil {
 		page.Events, page.IsTimedOut, err = l.loadMatches(positions[:min(len(positions), query.MaxPositions)], &request)
 	}

@@ -57,6 +57,36 @@ func (l *Log) findMatches(query *index.Query) ([]api.Position, error) {
 	return s.matches, nil
 }
 
+// findMatchesWithin is findMatches for the union of prefixes, unless that is empty.
+func (l *Log) findMatchesWithin(query *index.Query, prefixes []string) (matches []api.Position, _ error) {
+	if len(prefixes) == 0 {
+		return l.findMatches(query)
+	}
+	// covered is the part of the range that every search so far has examined.
+	covered := *query
+	for _, prefix := range prefixes {
+		remaining := covered
+		remaining.StreamPrefix = prefix
+		positions, err := l.findMatches(&remaining)
+		if err != nil {
+			return nil, err
+		}
+		matches = append(matches, positions...)
+		if query.Backward {
+			covered.First = remaining.Last + 1
+		} else {
+			covered.Last = remaining.First - 1
+		}
+	}
+	matches = slices.DeleteFunc(matches, func(position api.Position) bool { return position < covered.First || position > covered.Last })
+	slices.Sort(matches)
+	if query.Backward {
+		slices.Reverse(matches)
+	}
+	query.Advance(covered.CountPositions())
+	return matches, nil
+}
+
 func (s *search) isMatch(block *eventlog.Block, row int) bool {
 	return strings.HasPrefix(block.Stream(row), s.query.StreamPrefix) &&
 		(len(s.query.Types) == 0 || slices.Contains(s.query.Types, block.Type(row)))

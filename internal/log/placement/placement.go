@@ -76,6 +76,11 @@ type Placement struct {
 // IsPlaced reports whether a segment may be on only some nodes.
 func (p Placement) IsPlaced() bool { return p.Epoch > 0 }
 
+// IsIdentical reports whether p is a copy of other. It may be false for equal placements.
+func (p Placement) IsIdentical(other Placement) bool {
+	return p.Epoch == other.Epoch && p.Next == other.Next && len(p.starts) == len(other.starts) && (len(p.starts) == 0 || &p.starts[0] == &other.starts[0])
+}
+
 func (p Placement) listStarts() []Start {
 	if len(p.starts) == 0 {
 		return unplacedStarts

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,7 +20,7 @@ type ServeOptions struct {
 	TailDelay time.Duration
 	// Pace, unless nil, may block. It is called before each write of sealed blocks.
 	Pace func(ctx context.Context, byteCount int) error
-	// Schedule, unless nil, may block before it calls step, which packs a sealed block.
+	// Schedule, unless nil, may block before it calls step, which packs a sealed block. Calls are concurrent.
 	Schedule func(step func() (byteCount int, err error)) error
 }
 
@@ -32,6 +33,8 @@ const closeTimeout = 5 * time.Second
 func Serve(ctx context.Context, conn io.ReadWriteCloser, resolve func(name string) (Source, error), options ServeOptions) error {
 	driver := &senderDriver{conn: conn, options: options, sender: NewSender(resolve, options.TailDelay), received: make(chan struct{}, 1)}
 	driver.sender.schedule = options.Schedule
+	driver.sender.lanes.workers = new(workerGroup)
+	defer driver.sender.lanes.workers.stop()
 	var reader sync.WaitGroup
 	defer reader.Wait()
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -92,6 +95,10 @@ func (d *senderDriver) writeOutput(ctx context.Context) (err error) {
 		switch {
 		case d.failure != nil:
 			return notify.Sleep(ctx, closeTimeout)
+		case output.IsPacking:
+			start = time.Now()
+			err = d.waitForWork(ctx, output)
+			d.sender.packing.recordWork(start, time.Now(), 0)
 		case len(output.Data) == 0:
 			err = d.waitForWork(ctx, output)
 		default:
@@ -103,9 +110,11 @@ func (d *senderDriver) writeOutput(ctx context.Context) (err error) {
 
 func (d *senderDriver) writeData(ctx context.Context, output Output) error {
 	if output.IsBulk && d.options.Pace != nil {
+		start := time.Now()
 		if err := d.options.Pace(ctx, len(output.Data)); err != nil {
 			return err
 		}
+		d.sender.packing.recordWork(start, time.Now(), 0)
 	}
 	_, err := d.conn.Write(output.Data)
 	return err
@@ -141,11 +150,16 @@ func Repair(ctx context.Context, conn io.ReadWriteCloser, name string, log *even
 func runReceiver(ctx context.Context, conn io.ReadWriteCloser, createReceiver func() (*Receiver, error)) error {
 	return useConnection(ctx, conn, func() error {
 		receiver, err := createReceiver()
+		if err != nil {
+			return err
+		}
+		defer receiver.backlog.finish()
 		idleBuffer := make([]byte, maxIdleBufferBytes)
 		for err == nil && !receiver.Done() {
 			err = exchangeData(conn, receiver, idleBuffer)
 		}
-		return err
+		// The blocks that have arrived before a cut are stored.
+		return cmp.Or(receiver.pipeline.drain(), err)
 	})
 }
 
@@ -159,14 +173,14 @@ func exchangeData(conn io.ReadWriter, receiver *Receiver, buffer []byte) error {
 		}
 	}
 	// A bulk buffer of packed blocks would take 50 ms, during which the sender gets no credit.
-	if hasBacklog := receiver.sourceEnd > receiver.sink.End(); hasBacklog && receiver.packing.share == 0 {
+	if hasBacklog := receiver.sourceEnd > receiver.findEnd(); hasBacklog && (receiver.announcedShare == 0 || receiver.pipeline.isActive) {
 		bulkBuffer := bulkBuffers.Get().(*[MaxWriteBytes]byte)
 		defer bulkBuffers.Put(bulkBuffer)
 		buffer = bulkBuffer[:]
 	}
 	count, err := io.ReadAtLeast(conn, buffer, 1)
 	if err != nil {
-		return fmt.Errorf("receive log %q after position %d: %w", receiver.request.name, receiver.sink.End(), err)
+		return fmt.Errorf("receive log %q after position %d: %w", receiver.request.name, receiver.findEnd(), err)
 	}
 	start := time.Now()
 	sealedBytes, err := receiver.Receive(start, buffer[:count])

@@ -131,3 +131,12 @@ func TestTransfersOnALANAddTheirRates(t *testing.T) {
 		require.Equal(t, test.expected, receiver.announcedShare, "%+v", test)
 	}
 }
+
+func TestOneStallCostsLittleOfTheShare(t *testing.T) {
+	controller, now := newShareController(FullShare), time.Unix(0, 0)
+	controller.recordWork(now, now.Add(time.Second), 10_000)
+	require.GreaterOrEqual(t, controller.share, FullShare*3/4)
+	now = now.Add(time.Second + shareInterval)
+	controller.recordWork(now, now, 10_000)
+	require.Equal(t, FullShare, controller.share)
+}

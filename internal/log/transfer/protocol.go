@@ -2,8 +2,8 @@
 // shipping between realms, fan-out within a realm, follower catch-up and block
 // repair; docs/internals/formats.md describes it.
 //
-// Sender and Receiver hold the protocol logic and use no network, clock or
-// goroutine. Serve, Fetch and Repair drive them over a connection.
+// Sender and Receiver hold the protocol logic and use no network, and by themselves no clock or goroutine.
+// Serve, Fetch and Repair drive them over a connection, and let a backlog use several cores.
 package transfer
 
 import (
@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/bincodec"
@@ -34,7 +35,7 @@ const (
 	maxTextBytes       = 1024
 )
 
-// Message kinds. A receiver sends kindRequest, kindCredit and kindShare, and a sender the rest.
+// Message kinds. A receiver sends kindRequest, kindCredit, kindShare, kindResume, kindTailDelay and kindLaneLimit, and a sender the rest.
 const (
 	// kindRequest has a request.
 	kindRequest = 1 + iota
@@ -56,7 +57,20 @@ const (
 	kindPackedBatch
 	// kindPackedFilteredBatch is kindPackedBatch for the fragment of a kindFilteredBatch.
 	kindPackedFilteredBatch
+	// kindResume precedes kindRequest, and has the blockPrefix of a PartialBlock.
+	kindResume
+	// kindResumed is empty. The blocks of the next batch lack that prefix, which its length includes.
+	kindResumed
+	// kindTailDelay has the milliseconds for which the sender should pause after a batch that reaches the source's end.
+	kindTailDelay
+	// kindLaneLimit has the count of lanes that the sender may use. It precedes the first kindShare, and selects eventlog.LinkCodec.
+	kindLaneLimit
+	// kindLane has the lane of the packed batches that follow, and the count of lanes whose models stay in use.
+	kindLane
 )
+
+// maxTailDelay bounds what a kindTailDelay can request.
+const maxTailDelay = 2 * time.Second
 
 func isPackedKind(kind byte) bool { return kind == kindPackedBatch || kind == kindPackedFilteredBatch }
 

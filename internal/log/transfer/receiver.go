@@ -32,8 +32,15 @@ type FetchOptions struct {
 	// Schedule, unless nil, may block before it calls step, which stores sealed or filtered blocks
 	// and returns their size. The fragments of a live tail are stored without it.
 	Schedule func(step func() (byteCount int, err error)) error
-	// MaxPackedShare bounds the packed blocks, whose chain hash is always verified. It must be 0 for a sender of format version 1.
+	// MaxPackedShare bounds the packed blocks, whose chain hash is always verified.
 	MaxPackedShare Share
+	// Codec is that of the packed blocks. eventlog.LinkCodec needs a sender of format version 3.
+	Codec eventlog.Codec
+	// Planner, unless nil, is shared by the transfers of a node, and only Fetch may be given one. It can restrict the packing of a
+	// backlog, and let it use several cores. Calls of Schedule are then concurrent. Those of the sink and of OnProgress never are.
+	Planner *Planner
+	// ScheduleCritical, unless nil, replaces Schedule while Planner expects this backlog to be among the last. It then packs even if its steps wait.
+	ScheduleCritical func(step func() (byteCount int, err error)) error
 	// ReadTail is the Tail method of the sink. It is required unless MaxPackedShare is 0.
 	ReadTail func() *eventlog.Block
 	// LANBytes, unless nil, is shared by the transfers of a node. It counts what those over a LAN have received.
@@ -44,6 +51,10 @@ type FetchOptions struct {
 	CountOutOfOrderPackets func() uint32
 	// OnProgress, unless nil, is called after each input once the source has answered.
 	OnProgress func(sinkEnd, sourceEnd api.Position)
+	// PartialBlock, unless nil, is shared with the earlier transfers to the sink. It needs a sender of format version 3.
+	PartialBlock *PartialBlock
+	// ReadTailDelay, unless nil, returns the least pause after a batch that reaches the source's end. It needs a sender of format version 3.
+	ReadTailDelay func() time.Duration
 	// Subscriber and FilteredSink are both set if the receiver accepts a filtered log.
 	Subscriber   *Subscriber
 	FilteredSink FilteredSink
@@ -59,16 +70,24 @@ type Receiver struct {
 	input   reassembler
 	output  []byte
 
-	unpacker       eventlog.Unpacker
-	packing        shareController
-	announcedShare Share
-	lastLANBytes   int64
+	lanes    receiverLanes
+	pipeline pipeline
+	// sealedEnd is the end of the last received block while that is sealed, and otherwise has position 0.
+	sealedEnd event.Mark
+	backlog   backlog
+
+	packing            shareController
+	announcedShare     Share
+	lastLANBytes       int64
+	announcedTailDelay time.Duration
 
 	// batchBytes is the remaining length of the blocks of the current batch.
 	batchBytes  int
 	batchKind   byte
 	sourceEnd   api.Position
 	hasAnswered bool
+	// isResumed is true between a kindResumed and its batch, and hasStartedBlock from the first batch with blocks on.
+	isResumed, hasStartedBlock bool
 }
 
 // NewReceiver returns a Receiver that continues sink from the source's log called name.
@@ -86,10 +105,12 @@ func newAnchoredReceiver(name string, sink Sink, anchor event.Mark, options Fetc
 	}
 	r := &Receiver{sink: sink, options: options, window: newWindow(options.MinWindowBytes, options.MaxWindowBytes), packing: newShareController(options.MaxPackedShare)}
 	r.request = request{name: name, anchor: anchor, first: sink.End() + 1, until: cmp.Or(options.Until, noEnd), subscriber: options.Subscriber}
+	r.lanes.codec, r.backlog.planner = options.Codec, options.Planner
+	r.pipeline.initialize(r.storeVerified)
 	if options.LANBytes != nil {
 		r.lastLANBytes = options.LANBytes.Load()
 	}
-	r.output = appendMessage(nil, kindRequest, r.request.encode())
+	r.output = appendMessage(options.PartialBlock.appendAnnouncement(nil), kindRequest, r.request.encode())
 	return r, nil
 }
 
@@ -139,15 +160,33 @@ func (s *repairSink) AppendBlock(raw []byte, _ bool) error {
 }
 
 // Done reports whether the sink has reached FetchOptions.Until.
-func (r *Receiver) Done() bool { return r.sink.End() >= r.request.until }
+func (r *Receiver) Done() bool { return r.findEnd() >= r.request.until }
+
+// findEnd returns the end of the sink, including the blocks in the pipeline. Those end before the request and the source do.
+func (r *Receiver) findEnd() api.Position {
+	if r.pipeline.isActive {
+		return r.sealedEnd.Position
+	}
+	return r.sink.End()
+}
 
 // Poll returns the bytes to send, if any, which are valid until the next Poll.
 // Call it first, and after each Receive.
 func (r *Receiver) Poll(now time.Time) []byte {
 	output := r.output
-	if r.announcedShare != r.packing.share {
-		r.announcedShare = r.packing.share
+	if limit := max(r.backlog.plan.laneCount, 1); r.options.Codec == eventlog.LinkCodec && limit != r.lanes.announcedLimit {
+		r.lanes.announcedLimit, r.lanes.highestLimit = limit, max(limit, r.lanes.highestLimit)
+		output = appendMessage(output, kindLaneLimit, []byte{byte(limit)})
+	}
+	if share := r.computeShare(); r.announcedShare != share {
+		r.announcedShare = share
 		output = appendMessage(output, kindShare, []byte{byte(r.announcedShare)})
+	}
+	if r.options.ReadTailDelay != nil {
+		if delay := r.options.ReadTailDelay(); delay != r.announcedTailDelay {
+			r.announcedTailDelay = delay
+			output = appendMessage(output, kindTailDelay, binary.AppendUvarint(nil, uint64(delay.Milliseconds())))
+		}
 	}
 	if totalBytes, isDue := r.window.grantCredit(now); isDue {
 		output = appendMessage(output, kindCredit, binary.AppendUvarint(nil, uint64(totalBytes)))
@@ -162,6 +201,7 @@ func (r *Receiver) Receive(now time.Time, input []byte) (sealedBytes int, err er
 	if r.options.CountOutOfOrderPackets != nil {
 		r.window.recordOutOfOrder(r.options.CountOutOfOrderPackets())
 	}
+	r.window.isHostBusy = r.backlog.plan.needsLargeWindow && r.options.ScheduleCritical != nil
 	r.window.recordArrival(now, len(input))
 	for len(input) > 0 && err == nil && !r.Done() {
 		var item []byte
@@ -175,7 +215,11 @@ func (r *Receiver) Receive(now time.Time, input []byte) (sealedBytes int, err er
 			sealedBytes += len(item)
 		}
 	}
-	if r.hasAnswered {
+	r.savePartialBlock()
+	if r.pipeline.isActive && (err != nil || r.pipeline.isDrained()) {
+		err = cmp.Or(r.pipeline.drain(), err)
+	}
+	if r.hasAnswered && !r.pipeline.isActive {
 		r.reportProgress()
 	}
 	return sealedBytes, err
@@ -197,10 +241,10 @@ func (r *Receiver) handleItem(item []byte) (isSealed bool, err error) {
 		return false, r.handleMessage(item[0], bincodec.NewReader(item[messageHeaderBytes:]))
 	case r.batchKind == kindPackedBatch:
 		return r.storePacked(item)
-	case r.batchKind == kindPackedFilteredBatch:
-		return true, r.storePackedFiltered(item)
+	case r.batchKind == kindBatch:
+		return r.storeBlocks(item)
 	}
-	return r.storeBlocks(item)
+	return true, r.storeFiltered(item)
 }
 
 func (r *Receiver) reportProgress() {
@@ -231,13 +275,6 @@ func (r *Receiver) takeBlocks(input []byte) (blocks, rest []byte) {
 }
 
 func (r *Receiver) storeBlocks(raw []byte) (isSealed bool, err error) {
-	if r.batchKind == kindFilteredBatch {
-		if len(raw) != r.batchBytes {
-			return false, fmt.Errorf("%w: filtered batch of %d bytes, expected %d", bincodec.ErrMalformed, len(raw), r.batchBytes)
-		}
-		r.batchBytes = 0
-		return true, runStep(r.options.Schedule, true, func() (int, error) { return len(raw), r.options.FilteredSink.AppendFiltered(raw) })
-	}
 	lastBlock := raw
 	for eventlog.PeekLength(lastBlock) < len(lastBlock) {
 		lastBlock = lastBlock[eventlog.PeekLength(lastBlock):]
@@ -247,7 +284,39 @@ func (r *Receiver) storeBlocks(raw []byte) (isSealed bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	return header.IsSealed, runStep(r.options.Schedule, header.IsSealed, func() (int, error) { return len(raw), r.sink.AppendBlock(raw, r.options.VerifyChain) })
+	if header.IsSealed && r.options.VerifyChain && r.canUsePipeline(header.End) {
+		return true, r.submitStored(raw, header.End)
+	}
+	return header.IsSealed, r.runAfterPipeline(header.IsSealed, func() (int, error) {
+		r.recordBlocks(header)
+		return len(raw), r.sink.AppendBlock(raw, r.options.VerifyChain)
+	})
+}
+
+// recordBlocks takes the header of the last block that is stored without the pipeline.
+func (r *Receiver) recordBlocks(last eventlog.Header) {
+	if last.IsSealed {
+		r.sealedEnd = last.End
+		r.backlog.recordBlock(last)
+	}
+}
+
+// storeFiltered is storeBlocks and storePacked for a filtered batch, which follows no event.
+func (r *Receiver) storeFiltered(item []byte) error {
+	if len(item) != r.batchBytes {
+		return fmt.Errorf("%w: filtered batch of %d bytes, expected %d", bincodec.ErrMalformed, len(item), r.batchBytes)
+	}
+	r.batchBytes = 0
+	return r.runAfterPipeline(true, func() (_ int, err error) {
+		raw := item
+		if r.batchKind == kindPackedFilteredBatch {
+			raw, err = r.lanes.findCurrent().unpacker.Unpack(nil, item, new(eventlog.Block))
+		}
+		if err == nil {
+			err = r.options.FilteredSink.AppendFiltered(raw)
+		}
+		return len(item), err
+	})
 }
 
 func (r *Receiver) parseRequestedBlock(raw []byte) (eventlog.Header, error) {
@@ -283,8 +352,20 @@ func (r *Receiver) handleMessage(kind byte, body *bincodec.Reader) error {
 		if isPackedKind(kind) && uint(r.batchBytes) > eventlog.MaxEncodedBytes {
 			return fmt.Errorf("%w: packed batch of %d bytes, limit %d", bincodec.ErrMalformed, r.batchBytes, eventlog.MaxEncodedBytes)
 		}
-		return nil
+		r.hasStartedBlock = r.hasStartedBlock || r.batchBytes > 0
+		return r.restorePartialBlock()
+	case kindResumed:
+		if r.options.PartialBlock == nil || r.hasStartedBlock {
+			return newKindError(kind)
+		}
+		r.isResumed = true
+		return body.Finish()
+	case kindLane:
+		return r.lanes.selectLane(body)
 	case kindMark, kindFingerprint:
+		if err := r.pipeline.drain(); err != nil {
+			return err
+		}
 		return r.compareMark(kind, body)
 	case kindFailure:
 		return fmt.Errorf("%w: %q", ErrSourceFailed, body.Raw(body.Len()))

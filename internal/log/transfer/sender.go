@@ -14,6 +14,8 @@ import (
 // Source is a log to serve.
 type Source struct {
 	Log *eventlog.Log
+	// Encoding is that of the fragments.
+	Encoding eventlog.Encoding
 	// Limit returns the last position to serve and a channel that is closed when
 	// it changes. If Limit is nil, the whole log is served.
 	Limit func() (api.Position, <-chan struct{})
@@ -33,6 +35,8 @@ type Output struct {
 	WakeAt time.Time
 	// Changed, unless nil, is closed when the source may have more events.
 	Changed <-chan struct{}
+	// IsPacking is true if Changed is instead closed when the next block has been packed.
+	IsPacking bool
 }
 
 // Sender is the serving end of one transfer. It is not safe for concurrent use.
@@ -43,6 +47,8 @@ type Output struct {
 type Sender struct {
 	resolve   func(name string) (Source, error)
 	tailDelay time.Duration
+	// requestedTailDelay is that of the last kindTailDelay.
+	requestedTailDelay time.Duration
 
 	input reassembler
 	// source.Log is nil until the request arrives. request.first advances as events are encoded.
@@ -50,13 +56,15 @@ type Sender struct {
 	request request
 	// filter is nil for an unrestricted source.
 	filter Filter
+	// receivedPrefix, unless nil, is what the receiver has of the first batch.
+	receivedPrefix *blockPrefix
 	// isAnchored is true once the source's history is known to include request.anchor.
 	isAnchored bool
 	// reportedMark is the last mark sent while the source was behind.
 	reportedMark                   *event.Mark
 	nextBatchAt, nextHiddenBatchAt time.Time
 
-	packer  eventlog.Packer
+	lanes   senderLanes
 	packing shareController
 	// accumulatedShare spreads the packed blocks evenly.
 	receiverShare, accumulatedShare Share
@@ -99,6 +107,15 @@ func (s *Sender) handleMessage(kind byte, body *bincodec.Reader) (err error) {
 		return body.Finish()
 	case kind == kindShare:
 		s.receiverShare = Share(body.Byte())
+		return body.Finish()
+	case kind == kindLaneLimit:
+		s.lanes.setLimit(int(body.Byte()))
+		return body.Finish()
+	case kind == kindTailDelay:
+		s.requestedTailDelay = time.Duration(min(body.Uvarint(), uint64(maxTailDelay.Milliseconds()))) * time.Millisecond
+		return body.Finish()
+	case kind == kindResume && s.source.Log == nil:
+		s.receivedPrefix = readBlockPrefix(body)
 		return body.Finish()
 	case kind == kindRequest && s.source.Log == nil && s.failure == nil:
 		if s.request, err = decodeRequest(body); err == nil {
@@ -145,6 +162,12 @@ func (s *Sender) refillBuffer(now time.Time, maxBytes int) (output Output) {
 		var end api.Position
 		end, output.Changed = s.readSourceEnd()
 		s.failure = s.queueNext(now, end, maxBytes)
+		if s.receivedPrefix != nil && len(s.buffer) > peekMessageLength(s.buffer) {
+			s.omitReceivedPrefix()
+		}
+		if len(s.buffer) == 0 && len(s.lanes.jobs) > 0 {
+			output.Changed, output.IsPacking = s.lanes.jobs[0].done, true
+		}
 		if len(s.buffer) == 0 && now.Before(s.nextBatchAt) {
 			output = Output{WakeAt: s.nextBatchAt}
 		}
@@ -152,6 +175,9 @@ func (s *Sender) refillBuffer(now time.Time, maxBytes int) (output Output) {
 	if s.failure != nil {
 		text := s.failure.Error()
 		s.buffer, s.isFailureQueued = appendMessage(s.buffer, kindFailure, []byte(text[:min(len(text), maxTextBytes)])), true
+	}
+	if len(s.buffer) == 0 && output.IsPacking {
+		return output
 	}
 	if len(s.buffer) == 0 && cap(s.buffer) == MaxWriteBytes {
 		bulkBuffers.Put((*[MaxWriteBytes]byte)(s.buffer[:MaxWriteBytes]))
@@ -186,7 +212,7 @@ func (s *Sender) queueNext(now time.Time, end api.Position, maxBytes int) (err e
 	case !s.isAnchored:
 		anchor := s.request.subscriber.Fingerprint
 		return s.checkAnchor(end, anchor, kindFingerprint, newFingerprintReader(s.filter, anchor))
-	case verbatimEnd < min(end, s.request.first):
+	case verbatimEnd < min(end, s.request.first) && len(s.lanes.jobs) == 0:
 		return s.queueFiltered(now, end)
 	}
 	return s.queueBatch(now, verbatimEnd, maxBytes)
@@ -225,6 +251,12 @@ func appendBatchMessage(buffer []byte, kind byte, end api.Position) []byte {
 }
 
 func (s *Sender) queueBatch(now time.Time, end api.Position, maxBytes int) error {
+	if s.packAhead(min(end, s.request.until)); len(s.lanes.jobs) > 0 {
+		err := s.queuePackedAhead(end, maxBytes)
+		// The workers continue while the batches are written.
+		s.packAhead(min(end, s.request.until))
+		return err
+	}
 	positions := eventlog.Range{First: s.request.first, Last: min(end, s.request.until)}
 	if positions.First > positions.Last {
 		return nil
@@ -237,7 +269,7 @@ func (s *Sender) queueBatch(now time.Time, end api.Position, maxBytes int) error
 		maxBytes = 0
 	}
 	message := appendBatchMessage(s.buffer, kindBatch, end)
-	batch, last, err := s.source.Log.Export(message, positions, max(maxBytes-len(message), 0))
+	batch, last, err := s.source.Log.ExportAs(s.source.Encoding, message, positions, max(maxBytes-len(message), 0))
 	if err != nil {
 		return err
 	}
@@ -247,8 +279,11 @@ func (s *Sender) queueBatch(now time.Time, end api.Position, maxBytes int) error
 	}
 	s.setBatch(batch, len(message))
 	s.isBulk, s.request.first = header.IsSealed, last+1
-	if !header.IsSealed && last == end {
-		s.nextBatchAt = now.Add(s.tailDelay)
+	if last == end {
+		s.nextBatchAt = now.Add(s.requestedTailDelay)
+		if !header.IsSealed {
+			s.nextBatchAt = now.Add(max(s.tailDelay, s.requestedTailDelay))
+		}
 	}
 	if header.End.Position == last && s.shouldPackNext() {
 		return s.packBatch(kindPackedBatch, end, header)

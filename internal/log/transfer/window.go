@@ -24,6 +24,8 @@ const (
 	rampGrowth = 3
 	// schedulingDelay is added to the round trip, so that a LAN window covers goroutine and disk delays.
 	schedulingDelay = 10 * time.Millisecond
+	// busyHostDelay replaces it while the receiver's cores are scarce. Its own delays then look like a queue on the link, and would keep the link idle.
+	busyHostDelay = 150 * time.Millisecond
 	// grantsPerWindow limits the count of credit messages.
 	grantsPerWindow = 8
 	// calibrationRounds is the longest interval between measurements of the idle round trip.
@@ -57,6 +59,8 @@ type window struct {
 	minBytes, maxBytes, sizeBytes int64
 	receivedBytes, grantedBytes   int64
 	baseRoundTrip                 time.Duration
+	// isHostBusy selects busyHostDelay.
+	isHostBusy bool
 
 	round, ramp measurement
 	// roundEndBytes is the credit that was granted before the round began.
@@ -87,6 +91,14 @@ func newWindow(minBytes, maxBytes int) window {
 }
 
 func (w *window) setSize(byteCount int64) { w.sizeBytes = min(max(byteCount, w.minBytes), w.maxBytes) }
+
+// estimateRoundTrip returns the duration of a round without a queue on the link.
+func (w *window) estimateRoundTrip() time.Duration {
+	if w.isHostBusy {
+		return w.baseRoundTrip + busyHostDelay
+	}
+	return w.baseRoundTrip + schedulingDelay
+}
 
 // computeMinGrant returns the least credit that is worth a message. The part of the window that covers
 // schedulingDelay is granted at once, because on a LAN each block would otherwise be a write of its own.
@@ -137,7 +149,7 @@ func (w *window) recordIdleSource() {
 // start to end is most of the round. The window would shrink to the paced rate,
 // and the same bytes would arrive in many more packets.
 func (w *window) recordPause(start, end time.Time) {
-	if end.Sub(start) > (w.baseRoundTrip+schedulingDelay)/2 {
+	if end.Sub(start) > w.estimateRoundTrip()/2 {
 		w.round.isActive, w.ramp.isActive, w.isDraining = false, false, false
 		w.setSize(max(w.sizeBytes, initialWindowBytes))
 	}
@@ -145,7 +157,7 @@ func (w *window) recordPause(start, end time.Time) {
 
 func (w *window) estimateSize(start measurement, now time.Time, endBytes int64) int64 {
 	rate := float64(endBytes-start.startBytes) / max(now.Sub(start.startTime), time.Microsecond).Seconds()
-	return int64(min(windowGain*rate*(w.baseRoundTrip+schedulingDelay).Seconds(), float64(w.maxBytes)))
+	return int64(min(windowGain*rate*w.estimateRoundTrip().Seconds(), float64(w.maxBytes)))
 }
 
 func (w *window) finishRound(now time.Time) {
@@ -155,7 +167,7 @@ func (w *window) finishRound(now time.Time) {
 	}
 	w.baseRoundTrip = min(w.baseRoundTrip, duration)
 	estimate := w.estimateSize(w.round, now, w.roundEndBytes)
-	hasQueue := duration > (w.baseRoundTrip+schedulingDelay)*9/8
+	hasQueue := duration > w.estimateRoundTrip()*9/8
 	w.round.isActive, w.ramp = false, measurement{!hasQueue, now, w.receivedBytes}
 	w.peakEstimate = max(w.peakEstimate, estimate)
 	w.roundCount++

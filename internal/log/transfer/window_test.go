@@ -95,6 +95,29 @@ func TestWindowFillsTheLinkWithAShortQueue(t *testing.T) {
 	}
 }
 
+func TestWindowOfABusyHostCoversItsOwnDelays(t *testing.T) {
+	measureUtilization := func(isHostBusy bool) float64 {
+		link, settings := simulatedLink{window: newWindow(0, 0)}, linkSettings{50, 50 * time.Millisecond, 0}
+		link.window.isHostBusy = isHostBusy
+		var sum float64
+		// The host is prompt for a moment in each second, which keeps the base round trip low.
+		for range 30 {
+			link.runFor(200*time.Millisecond, settings)
+			utilization, _ := link.runFor(800*time.Millisecond, linkSettings{50, 50 * time.Millisecond, busyHostDelay})
+			sum += utilization
+		}
+		return sum / 30
+	}
+	require.Less(t, measureUtilization(false), 0.6)
+	require.Greater(t, measureUtilization(true), 0.9)
+
+	link, settings := simulatedLink{window: newWindow(0, 0)}, linkSettings{50, 50 * time.Millisecond, 0}
+	link.window.isHostBusy = true
+	link.runFor(5*time.Second, settings)
+	_, maxQueueDelay := link.runFor(5*time.Second, settings)
+	require.Less(t, maxQueueDelay, 3*busyHostDelay, "the queue of a host that turns out to be prompt")
+}
+
 func TestWindowAdaptsToAChangedLink(t *testing.T) {
 	for beforeIndex, before := range append([]linkSettings{{1000, 2 * time.Millisecond, 0}}, uplinks...) {
 		for afterIndex, after := range uplinks {

@@ -107,10 +107,16 @@ func (m *Memory) List(_ context.Context, prefix, after string) iter.Seq2[objects
 	}
 }
 
-// Delete implements objectstore.Store.
-func (m *Memory) Delete(_ context.Context, key string) error {
-	return m.runRequest("delete", key, func() error {
-		delete(m.objects, key)
-		return nil
-	})
+// Delete implements objectstore.Store. Each key is a request of its own, so that a fault can end it after any of them.
+func (m *Memory) Delete(_ context.Context, keys ...string) error {
+	for _, key := range keys {
+		err := m.runRequest("delete", key, func() error {
+			delete(m.objects, key)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -16,7 +16,9 @@ import (
 	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/consensus/core"
+	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/format"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
 	"github.com/kolvana/realmlog/internal/store/machine"
 )
 
@@ -68,7 +70,7 @@ func (s *Store) Restore(t testing.TB, backup Backup) {
 
 // RemoveMirrors lets AddMirror stand in for the resolution of a fork. Nothing may use the store meanwhile.
 func (s *Store) RemoveMirrors(t testing.TB) {
-	stateMachine, err := machine.Open(machine.Config{FS: vfs.NewMemory(), Directory: "/store", Realm: s.Realm})
+	stateMachine, err := machine.Open(machine.Config{FS: vfs.NewMemory(), Directory: "/store", Realm: s.Realm, RetentionPolicy: model.RetentionPolicy{}})
 	require.NoError(t, err)
 	require.NoError(t, stateMachine.Restore(nil))
 	s.index, s.status = 0, api.Status{Realm: s.Realm, FormatVersion: int(format.Newest)}
@@ -78,6 +80,22 @@ func (s *Store) RemoveMirrors(t testing.TB) {
 		require.NoError(t, stateMachine.Apply([]core.Entry{entry}))
 	}
 	s.machine.Store(stateMachine)
+}
+
+// View returns the current view of the state machine.
+func (s *Store) View() *machine.View { return s.machine.Load().View() }
+
+// RemoteView is a view of a node that reads every mirror from a peer.
+type RemoteView struct{ *machine.View }
+
+// DescribeMirrors reports no mirror as local.
+func (v RemoteView) DescribeMirrors() map[string]event.MirrorProgress {
+	mirrors := v.View.DescribeMirrors()
+	for realm, mirror := range mirrors {
+		mirror.IsLocal = false
+		mirrors[realm] = mirror
+	}
+	return mirrors
 }
 
 // Intercept sets the interceptor of later appends; nil removes it.
@@ -153,7 +171,14 @@ func (s *Store) Status(context.Context) (api.Status, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.status.Position = s.machine.Load().View().Position()
-	return s.status, nil
+	status := s.status
+	status.Mirrors = slices.Clone(status.Mirrors)
+	for index := range status.Mirrors {
+		mirror := &status.Mirrors[index]
+		mirror.Position = s.machine.Load().ReadablePosition(mirror.Realm)
+		mirror.SourcePosition = max(mirror.SourcePosition, mirror.Position)
+	}
+	return status, nil
 }
 
 // AddMirror declares that the realm mirrors origin.
@@ -178,7 +203,9 @@ func (s *Store) UpdateMirror(t testing.TB, origin *Store) {
 	mark, err := mirror.MarkAt(mirror.End())
 	require.NoError(t, err)
 	if mark != state.Watermark {
-		_, err = s.applyCommand(machine.EncodeWatermarks([]machine.Watermark{{Origin: origin.Realm, Previous: state.Watermark, Mark: mark}}), false)
+		command, err := s.View().PlanWatermarks([]machine.Watermark{{Origin: origin.Realm, Previous: state.Watermark, Mark: mark}})
+		require.NoError(t, err)
+		_, err = s.applyCommand(command, false)
 		require.NoError(t, err)
 	}
 }
@@ -195,4 +222,13 @@ func (s *Store) RecordContact(origin *Store) {
 			}
 		}
 	}
+}
+
+// SetLinkFormat makes the status show the link to origin as connected with version.
+func (s *Store) SetLinkFormat(origin string, version format.Version) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.status.Links = slices.Clone(s.status.Links)
+	index := slices.IndexFunc(s.status.Links, func(link api.LinkStatus) bool { return link.Realm == origin })
+	s.status.Links[index].Connected, s.status.Links[index].FormatVersion = true, int(version)
 }

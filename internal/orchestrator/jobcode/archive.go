@@ -72,7 +72,7 @@ func (t *Tree) addFile(name string, mode fs.FileMode, open func() (io.ReadCloser
 }
 
 // ReadDirectory omits the names in excluded, __pycache__, and names that start with a dot, such as .git and .env.
-// It follows a symbolic link only to a file within directory.
+// It follows the relative symbolic links that stay within directory, and stores copies of their targets.
 func ReadDirectory(directory string, excluded ...string) (*Tree, error) {
 	root, err := os.OpenRoot(directory)
 	if err != nil {
@@ -80,23 +80,32 @@ func ReadDirectory(directory string, excluded ...string) (*Tree, error) {
 	}
 	defer root.Close()
 	tree := &Tree{}
-	return tree, fs.WalkDir(root.FS(), ".", func(name string, entry fs.DirEntry, err error) error {
-		if err != nil || name == "." {
-			return err
+	return tree, tree.addPath(root, ".", nil, excluded)
+}
+
+// addPath adds the file or directory name, which is below the directories in ancestors.
+func (t *Tree) addPath(root *os.Root, name string, ancestors []fs.FileInfo, excluded []string) error {
+	info, err := root.Stat(name)
+	if err != nil {
+		if target, linkErr := root.Readlink(name); linkErr == nil {
+			return fmt.Errorf("symbolic link %q to %q must be relative, and have a target within the directory: %w", name, target, err)
 		}
-		isOmitted := strings.HasPrefix(entry.Name(), ".") || entry.Name() == "__pycache__" || slices.Contains(excluded, name)
-		if isOmitted && entry.IsDir() {
-			return fs.SkipDir
+		return err
+	}
+	if !info.IsDir() {
+		return t.addFile(name, info.Mode(), func() (io.ReadCloser, error) { return root.Open(name) })
+	}
+	if slices.ContainsFunc(ancestors, func(ancestor fs.FileInfo) bool { return os.SameFile(ancestor, info) }) {
+		return fmt.Errorf("symbolic link %q leads to a directory that contains it", name)
+	}
+	entries, err := fs.ReadDir(root.FS(), name)
+	for index := 0; err == nil && index < len(entries); index++ {
+		base := entries[index].Name()
+		if child := path.Join(name, base); base[0] != '.' && base != "__pycache__" && !slices.Contains(excluded, child) {
+			err = t.addPath(root, child, append(ancestors, info), excluded)
 		}
-		if isOmitted || entry.IsDir() {
-			return nil
-		}
-		info, err := root.Stat(name)
-		if err != nil {
-			return err
-		}
-		return tree.addFile(name, info.Mode(), func() (io.ReadCloser, error) { return root.Open(name) })
-	})
+	}
+	return err
 }
 
 // Decode validates a ZIP archive.

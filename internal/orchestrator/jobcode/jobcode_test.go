@@ -66,6 +66,24 @@ func TestDirectoryHasTheHashOfItsVisibleFiles(t *testing.T) {
 	require.ErrorContains(t, err, "escapes")
 }
 
+func TestSymbolicLinkToADirectoryIsCopied(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, os.Mkdir(filepath.Join(directory, "model-2"), 0o700))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "model-2/weight"), []byte("0.75"), 0o600))
+	require.NoError(t, os.Symlink("model-2", filepath.Join(directory, "current")))
+	tree, err := ReadDirectory(directory)
+	require.NoError(t, err)
+	require.Equal(t, computeHash(t, newArchive(t, 0o644, []byte("0.75"), "model-2/weight", "current/weight")), tree.ComputeHash())
+
+	link := filepath.Join(directory, "model-2/link")
+	for target, expected := range map[string]string{"..": "contains it", "missing": "within the directory", "../..": "within the directory"} {
+		require.NoError(t, os.Symlink(target, link))
+		_, err = ReadDirectory(directory)
+		require.ErrorContains(t, err, expected, target)
+		require.NoError(t, os.Remove(link))
+	}
+}
+
 func TestCacheDownloadsOnceAndVerifiesEachUse(t *testing.T) {
 	cache, archive, downloadCount := Cache{Directory: t.TempDir()}, newArchive(t, 0o755, []byte("original"), "bin/run"), 0
 	hash, altered := computeHash(t, archive), newArchive(t, 0o755, []byte("altered"), "bin/run")

@@ -19,6 +19,10 @@ func TestSourceWithItsOwnPartitionSelectsThePeriodOfAnEventBetweenTwoTicks(t *te
 		{`"cron": "@daily", "partition": "rollup/a/%dT{00,06,12,18}", "offset": "-24h"`, "%dT%H", []string{"02T06", "02T09"}},
 		{`"cron": "@daily", "partition": "rollup/a/%dT{00..23}", "offset": "-24h"`, "%dT%H", []string{"02T09"}},
 		{`"cron": "@daily", "partition": "rollup/a/%dT{12..18}", "offset": "-24h"`, "%dT%H", []string{"02T09"}},
+		{`"cron": "@daily", "partition": "rollup/a/%dT{06,14,20}", "offset": "-24h"`, "%dT%H", []string{"02T06", "02T09"}},
+		{`"cron": "0 6,14,20 * * *", "partition": "rollup/a/%dT%H"`, "%dT%H", []string{"02T06", "02T09"}},
+		{`"cron": "@daily", "partition": "rollup/a/%dT06"`, "%dT%H", []string{"02T06", "02T09"}},
+		{`"cron": "0 6,14,20 * * *", "partition": "rollup/a/%H"`, "%dT%H", []string{"02T06", "02T09", "06"}},
 		{`"cron": "@yearly", "partition": "rollup/a/%Y-{01,04,07,10}"`, "%Y-%m", []string{"2025-04", "2025-06"}},
 		{`"cron": "30 * * * *", "partition": "rollup/a/%H:%M"`, "%H:30", []string{"09:30"}},
 		{`"cron": "@hourly", "partition": "rollup/a/%H", "offset": "-1h"`, "%H", []string{"09"}},
@@ -26,10 +30,9 @@ func TestSourceWithItsOwnPartitionSelectsThePeriodOfAnEventBetweenTwoTicks(t *te
 		spec, err := compileJSON(t, `"partition": "rollup/{zone}/{time}", "schedule": {`+test.schedule+`},
 			"sources": [{"stream_prefix": "sensor/{zone}/", "time_field": "at", "partition": "rollup/{zone}/`+test.template+`"}]`)
 		require.NoError(t, err, test.schedule)
-		names, err := spec.Sources[0].ExpandPartitions("site", map[string]string{"zone": "east"}, time.Date(2025, 6, 2, 9, 22, 0, 0, time.UTC))
-		require.NoError(t, err)
+		names := listEventPaths(spec, "site/sensor/east/1", time.Date(2025, 6, 2, 9, 22, 0, 0, time.UTC))
 		for index, suffix := range test.expected {
-			test.expected[index] = "site/rollup/east/" + suffix
+			test.expected[index] = "rollup/east/" + suffix
 		}
 		require.Equal(t, test.expected, names, test.schedule)
 	}
@@ -42,8 +45,7 @@ func TestSourceWithItsOwnPartitionDoesNotExpandTheScheduleForEachEvent(t *testin
 	eventTime := time.Date(2025, 6, 2, 9, 22, 0, 0, time.UTC)
 	allocationCount := testing.AllocsPerRun(10, func() {
 		eventTime = eventTime.Add(25 * time.Hour)
-		_, err = spec.Sources[0].ExpandPartitions("site", map[string]string{"house": "07"}, eventTime)
+		spec.Sources[0].ListAssignments(map[string]string{"house": "07"}, eventTime)
 	})
-	require.NoError(t, err)
 	require.Less(t, allocationCount, 960.0, "the schedule has 960 partitions per tick")
 }

@@ -21,6 +21,9 @@ const (
 	maxDoubledBackoff = 15 * time.Minute
 )
 
+// MaxFormatV2Inputs is api.MaxRunInputs at format version 2.
+const MaxFormatV2Inputs = 2_000
+
 // Spec is a valid job definition. It is immutable.
 type Spec struct {
 	api.Job
@@ -28,8 +31,15 @@ type Spec struct {
 	// Ticks is nil if the job has no schedule.
 	Ticks   *Ticks
 	Sources []*Source
-	// needsBoundSamples is true if a template is valid only for the values of samples.go.
-	needsBoundSamples bool
+	// canaryRealms, unless it is empty, limits the realms that run the job.
+	canaryRealms []string
+	// clock has the zone of the job's partitions. scale is nil unless the job declares its time.
+	clock localClock
+	scale *timeScale
+	// getTimes caches the result of convertTimes.
+	getTimes func() jobTimes
+	// inputCount is that of a sample partition, with one realm for each pattern.
+	inputCount int
 	// remoteInputs is compiled at its first use.
 	remoteInputs     []remoteInput
 	remoteInputsOnce sync.Once
@@ -47,7 +57,7 @@ func (e *FieldError) Error() string { return fmt.Sprintf("job %.100q: %s: %s", e
 
 // AppliesTo reports whether realm runs the job when publisher has published it.
 func (s *Spec) AppliesTo(publisher, realm string) bool {
-	return api.MatchRealm(s.resolveRealms(publisher), realm)
+	return api.MatchRealm(s.resolveRealms(publisher), realm) && (len(s.canaryRealms) == 0 || api.MatchRealm(s.canaryRealms, realm))
 }
 
 func (s *Spec) resolveRealms(publisher string) []string {
@@ -73,10 +83,13 @@ func (s *Spec) CheckOverlap(other *Spec, publisher string) error {
 	return nil
 }
 
-// CompileNext compiles job, and checks it against the earlier jobs of the same file or request.
+// CompileNext compiles a new definition, and checks it against the earlier jobs of the same file or request.
 func CompileNext(job api.Job, earlier []*Spec, publisher string) (*Spec, error) {
 	spec, err := Compile(job)
 	if err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(spec.checkTimeIsKnown(), spec.checkSourcesAreTracked()); err != nil {
 		return nil, err
 	}
 	if len(earlier) >= MaxJobCount {
@@ -93,18 +106,19 @@ func CompileNext(job api.Job, earlier []*Spec, publisher string) (*Spec, error) 
 	return spec, nil
 }
 
-// TimeZone returns the time zone of the job's schedule, or "" if it has no schedule.
+// TimeZone returns the time zone of the job's partitions, or "" if it has neither a time nor a schedule.
 func (s *Spec) TimeZone() string {
-	if s.Ticks == nil {
+	if s.Time == nil && s.Schedule == nil {
 		return ""
 	}
-	return s.Ticks.location.String()
+	return s.clock.location.String()
 }
 
-// HasZonedRange reports whether the job uses the range syntax for time zones, which needs format version 2.
-func (s *Spec) HasZonedRange() bool {
-	return s.Schedule != nil && partition.HasZone(s.Schedule.Partition) || slices.ContainsFunc(s.ListInputTemplates(), func(template string) bool {
-		return partition.HasZone(strings.TrimPrefix(template, "@")) || strings.Contains(template, partition.OffsetVerb)
+// NeedsFormatV3 reports whether a realm of format version 2 would misread the definition.
+// Such a realm ignores Secrets, and its workers give every variable of --pass-env to every job.
+func (s *Spec) NeedsFormatV3() bool {
+	return s.Time != nil || s.inputCount > MaxFormatV2Inputs || slices.ContainsFunc(s.Job.Sources, func(source api.JobSource) bool {
+		return strings.HasPrefix(source.StreamPrefix, "@")
 	})
 }
 
@@ -115,4 +129,30 @@ func ComputeRetryDelay(job *api.Job, attempt int) (delay time.Duration, retries 
 		delay = min(2*delay, maxDoubledBackoff)
 	}
 	return delay, attempt < cmp.Or(job.MaxAttempts, defaultMaxAttempts)
+}
+
+// maxCanaryRealms bounds the patterns of a canary.
+const maxCanaryRealms = 100
+
+// ValidateCanaryRealms checks the realm patterns of a canary.
+func ValidateCanaryRealms(patterns []string) error {
+	if len(patterns) > maxCanaryRealms {
+		return api.Errorf(api.CodeInvalidArgument, "canary_realms has %d patterns; the limit is %d", len(patterns), maxCanaryRealms)
+	}
+	for _, pattern := range patterns {
+		if err := validateRealmGlob(pattern); err != nil {
+			return api.Errorf(api.CodeInvalidArgument, "canary_realms: %s", api.AsError(err, api.CodeInvalidArgument).Message)
+		}
+	}
+	return nil
+}
+
+// CompileCanary is Compile for a definition that applies only to those of its realms that match canaryRealms, unless that is empty.
+func CompileCanary(job api.Job, canaryRealms []string) (*Spec, error) {
+	spec, err := Compile(job)
+	if err := cmp.Or(err, ValidateCanaryRealms(canaryRealms)); err != nil {
+		return nil, err
+	}
+	spec.canaryRealms = canaryRealms
+	return spec, nil
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // A template is valid if it expands for some value. An interval between a variable and a constant
-// does so only for values near that constant, which a node of format version 1 does not try.
+// does so only for values near that constant.
 
 // sampleTickCount is the count of consecutive ticks that are tried, for a bound such as the hour in {06..%H}.
 const sampleTickCount = 60

@@ -2,6 +2,8 @@ package jobspec
 
 import (
 	"encoding/json"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,15 +18,33 @@ func compileJSON(t *testing.T, keys string) (*Spec, error) {
 	return Compile(job)
 }
 
+// listEventPaths returns the partitions of an event of the job's first source. A variable with any value stays in braces.
+func listEventPaths(spec *Spec, stream string, eventTime time.Time) (paths []string) {
+	for _, streamValues := range spec.Sources[0].MatchStream("site", stream) {
+		for _, values := range spec.Sources[0].ListAssignments(streamValues, eventTime) {
+			path := spec.Partition
+			for name, value := range values {
+				path = strings.Replace(path, "{"+name+"}", value, 1)
+			}
+			paths = append(paths, path)
+		}
+	}
+	slices.Sort(paths)
+	return slices.Compact(paths)
+}
+
 func TestInvalidSourcesAndInputsAreRefused(t *testing.T) {
 	for keys, expected := range map[string]string{
-		`"sources": [{}]`: "sources.0.stream_prefix",
-		`"sources": [{"stream_prefix": "@hq/sensor/"}]`:                                   "own streams",
+		`"sources": [{}]`:                                                                 "sources.0.stream_prefix",
+		`"sources": [{"stream_prefix": "@hq/"}]`:                                          "starts with literal text",
+		`"sources": [{"stream_prefix": "@site-[/sensor/"}]`:                               "realm name or a pattern",
+		`"sources": [{"stream_prefix": "@{site}/sensor/"}]`:                               "{site} must be a variable",
+		`"sources": [{"stream_prefix": "site-*/sensor/"}]`:                                "@site-*/sensor/",
 		`"sources": [{"stream_prefix": "sensor/*"}]`:                                      "wildcard",
 		`"sources": [{"stream_prefix": "sensor/{day}/"}]`:                                 "{day} must be a variable",
 		`"sources": [{"stream_prefix": "s", "partition": "rollup/%H"}]`:                   "needs a time_field",
 		`"sources": [{"stream_prefix": "s", "time_field": "t", "partition": "other/%H"}]`: "does not match",
-		`"sources": [{"stream_prefix": "s", "time_field": "t"}], "partition": "a/{slot}"`: "format of {slot}",
+		`"sources": [{"stream_prefix": "s", "time_field": "t"}], "partition": "a/{slot}"`: `time: {variable: "slot", format: "%Y-%m-%dT%H", period: 1h}`,
 		`"optional_inputs": ["a"]`:                                                        "require each other",
 		`"inputs": ["a/{day-1}"]`:                                                         "not a variable",
 		`"inputs": ["@site-[/a"]`:                                                         "inputs.0",
@@ -42,15 +62,14 @@ func TestTimeFieldSelectsThePartitionInTheZoneOfTheSchedule(t *testing.T) {
 	for _, value := range []string{`"2025-06-02T07:30:00.5Z"`, `"2025-06-02 09:30:00"`, `"2025-06-02T08:30:00+0100"`, "1748849400", "1748849400000", "1748849400000000000"} {
 		eventTime, isValid := spec.Sources[0].ReadEventTime([]byte(`{"at": ` + value + "}"))
 		require.True(t, isValid, value)
-		names, err := spec.Sources[0].ExpandPartitions("site", nil, eventTime)
-		require.NoError(t, err)
-		require.Equal(t, []string{"site/rollup/2025060209"}, names, value)
+		names := listEventPaths(spec, "site/sensor/1", eventTime)
+		require.Equal(t, []string{"rollup/2025060209"}, names, value)
 	}
 	for _, data := range []string{"", "[]", `{"at": null}`, `{"at": "06/02/2025"}`} {
 		_, isValid := spec.Sources[0].ReadEventTime([]byte(data))
 		require.False(t, isValid, data)
 	}
-	since := spec.Sources[0].NewFilter("site", map[string]string{"hour": "2025-06-02T09"}).Since
+	since := spec.Sources[0].NewFilter("site", map[string]string{"hour": "2025060209"}).Since
 	require.Equal(t, time.Date(2025, 6, 2, 7, 0, 0, 0, time.UTC), since.UTC())
 }
 
@@ -68,19 +87,23 @@ func TestRelativeInputCountsInTheUnitOfItsValue(t *testing.T) {
 func TestRemoteInputMatchesOnlyThePartitionsOfItsTemplate(t *testing.T) {
 	for _, test := range []struct{ template, matching, other string }{
 		{"@hq/model", "hq/model", "hq/model-2"},
-		{"@hq/a.b/{day}", "hq/a.b/x", "hq/a-b/x"},
+		{"@hq/a.b/{day}", "hq/a.b/20270101", "hq/a-b/20270101"},
 		{"@hq/model/{day-1}", "hq/model/2027-01-01", "hq/model/2027-01-01/private"},
-		{"@hq/{north,south}/{day}", "hq/south/1", "hq/salaries/1"},
+		{"@hq/{north,south}/{day}", "hq/south/20270101", "hq/salaries/20270101"},
 		{"@hq/a/{day}T{00..11}", "hq/a/2027-01-01T11", "hq/a/2027-01-01T12"},
 		{"@hq/a/{day}T{00..23}%z@Europe/Amsterdam", "hq/a/2027-01-01T11+0100", "hq/a/2027-01-01T11"},
 		{"@hq/a/{{day-6}..{day}}", "hq/a/2027-01-01", "hq/a/private"},
-		{"@h*/a/{day}", "hq/a/1", "site/a/1"},
+		{"@h*/a/{day}", "hq/a/20270101", "site/a/20270101"},
 		{"@{hq,lab}/a", "lab/a", "site/a"},
+		{"@hq/plan/{day}", "hq/plan/20270101", "hq/plan/site-02"},
+		{"@hq/plan/{site}", "hq/plan/site-01", "hq/plan/site-02"},
+		{"@hq/plan/{site}", "hq/plan/site-01", "hq/plan/0042"},
+		{"@hq/plan/{site}-{day}", "hq/plan/site-01-2027-01-01", "hq/plan/site-011-2027-01-01"},
 	} {
-		spec, err := Compile(api.Job{Name: "a", Partition: "a/{day}", Command: []string{"true"}, Inputs: []string{test.template, test.other}})
+		spec, err := Compile(api.Job{Name: "a", Partition: "a/{day}/{site}", Command: []string{"true"}, Inputs: []string{test.template, test.other}})
 		require.NoError(t, err)
-		require.True(t, spec.DeclaresRemoteInput(test.matching), test)
-		require.False(t, spec.DeclaresRemoteInput(test.other), test)
+		require.True(t, spec.DeclaresRemoteInput("site-01", test.matching), test)
+		require.False(t, spec.DeclaresRemoteInput("site-01", test.other), test)
 	}
 }
 
@@ -88,9 +111,8 @@ func TestSourceWithAVariableUsesTheTimeFormatOfTheSchedule(t *testing.T) {
 	spec, err := compileJSON(t, `"partition": "rollup/{zone}/{hour}", "sources": [{"stream_prefix": "sensor/{zone}/", "time_field": "at"}],
 		"schedule": {"cron": "@hourly", "time_zone": "Europe/Amsterdam", "partition": "rollup/{north,south}/%Y-%m-%dT%H%z"}`)
 	require.NoError(t, err)
-	names, err := spec.Sources[0].ExpandPartitions("site", map[string]string{"zone": "east"}, time.Date(2025, 6, 2, 7, 30, 0, 0, time.UTC))
-	require.NoError(t, err)
-	require.Equal(t, []string{"site/rollup/east/2025-06-02T09+0200"}, names)
+	names := listEventPaths(spec, "site/sensor/east/1", time.Date(2025, 6, 2, 7, 30, 0, 0, time.UTC))
+	require.Equal(t, []string{"rollup/east/2025-06-02T09+0200"}, names)
 }
 
 func TestRangeWithAVariableAndAConstantBoundIsValid(t *testing.T) {
@@ -101,9 +123,8 @@ func TestRangeWithAVariableAndAConstantBoundIsValid(t *testing.T) {
 		`"schedule": {"cron": "@daily", "partition": "rollup/{%Y-%m-%d..2026-12-31}"}`,
 		`"schedule": {"cron": "@hourly", "partition": "rollup/{06..%H}"}`,
 	} {
-		spec, err := compileJSON(t, keys)
+		_, err := compileJSON(t, keys)
 		require.NoError(t, err, keys)
-		require.True(t, spec.NeedsFormatV2(), "a node of format version 1 would skip %s", keys)
 	}
 	_, err := compileJSON(t, `"inputs": ["a/{hour}/{2031-03-02..2031-03-01}"]`)
 	require.ErrorContains(t, err, "ends before it starts")
@@ -111,18 +132,17 @@ func TestRangeWithAVariableAndAConstantBoundIsValid(t *testing.T) {
 
 func TestEventBetweenTwoTicksSelectsThePartitionOfItsPeriod(t *testing.T) {
 	for schedule, expected := range map[string][]string{
-		`"cron": "*/15 * * * *", "partition": "rollup/%H:%M", "offset": "-15m"`: {"site/rollup/09:00", "site/rollup/09:07"},
-		`"cron": "0 */2 * * *", "partition": "rollup/%H", "offset": "-2h"`:      {"site/rollup/08", "site/rollup/09"},
-		`"cron": "10 * * * *", "partition": "rollup/%H", "offset": "-1h"`:       {"site/rollup/09"},
-		`"cron": "5 * * * *", "partition": "rollup/%H", "offset": "-1h"`:        {"site/rollup/09"},
+		`"cron": "*/15 * * * *", "partition": "rollup/%H:%M", "offset": "-15m"`: {"rollup/09:00", "rollup/09:07"},
+		`"cron": "0 */2 * * *", "partition": "rollup/%H", "offset": "-2h"`:      {"rollup/08", "rollup/09"},
+		`"cron": "10 * * * *", "partition": "rollup/%H", "offset": "-1h"`:       {"rollup/09"},
+		`"cron": "5 * * * *", "partition": "rollup/%H", "offset": "-1h"`:        {"rollup/09"},
 	} {
 		spec, err := compileJSON(t, `"sources": [{"stream_prefix": "sensor/", "time_field": "at"}], "schedule": {`+schedule+`}`)
 		require.NoError(t, err)
 		for _, value := range []string{`"2025-06-02t09:07:00z"`, `"1748855220"`, `"1748855220000.5"`} {
 			eventTime, isValid := spec.Sources[0].ReadEventTime([]byte(`{"at": ` + value + "}"))
 			require.True(t, isValid, value)
-			names, err := spec.Sources[0].ExpandPartitions("site", nil, eventTime)
-			require.NoError(t, err)
+			names := listEventPaths(spec, "site/sensor/1", eventTime)
 			require.Equal(t, expected, names, schedule)
 		}
 	}
@@ -130,19 +150,19 @@ func TestEventBetweenTwoTicksSelectsThePartitionOfItsPeriod(t *testing.T) {
 
 func TestEventSelectsItsOwnHourIfTheScheduleHasConstantHours(t *testing.T) {
 	for _, test := range []struct{ prefix, hours, expected string }{
-		{"meter/{meter}/", "{06..18}", "21"},
-		{"meter/{meter}/", "06", "21"},
-		{"meter/{meter}/", "{06..18}%z", "21+0000"},
-		{"meter/", "{06..18}", "21"},
+		{"meter/{meter}/", "{06..18}", "north/2027-01-05T21"},
+		{"meter/{meter}/", "{06..18}", "north/2027-01-05T18"},
+		{"meter/{meter}/", "06", "north/2027-01-05T06"},
+		{"meter/{meter}/", "06", "north/2027-01-05T21"},
+		{"meter/{meter}/", "{06..18}%z", "north/2027-01-05T21+0000"},
+		{"meter/", "{06..18}", "{meter}/2027-01-05T21"},
 	} {
 		spec, err := compileJSON(t, `"partition": "rollup/{meter}/{hour}", "sources": [{"stream_prefix": "`+test.prefix+`", "time_field": "at"}],
 			"schedule": {"cron": "0 19 * * *", "time_zone": "Europe/London", "partition": "rollup/{north,south}/%Y-%m-%dT`+test.hours+`"}`)
 		require.NoError(t, err)
-		source, eventTime := spec.Sources[0], time.Date(2027, 1, 5, 21, 30, 0, 0, time.UTC)
-		names, err := source.ExpandPartitions("site", source.MatchStream("meter/north/power")[0], eventTime)
-		require.NoError(t, err)
-		require.Contains(t, names, "site/rollup/north/2027-01-05T"+test.expected, test)
-		require.NotEqual(t, source.FormatTime(eventTime), source.FormatTime(eventTime.Add(time.Hour)), test)
+		eventTime := time.Date(2027, 1, 5, 21, 30, 0, 0, time.UTC)
+		names := listEventPaths(spec, "site/meter/north/power", eventTime)
+		require.Contains(t, names, "rollup/"+test.expected, test)
 	}
 }
 
@@ -151,30 +171,29 @@ func TestEventSelectsItsUnscheduledPartitionInTheFormatOfTheSchedule(t *testing.
 		{"{hour}", "%Y%m%d{06..18}", "2027011504"},
 		{"{slot}", "%Y%m%d{06,18}", "2027011504"},
 		{"{slot}", "%Y%m%dT0600", "20270115T0400"},
+		{"{slot}", "%Y%m%dT0600", "20270115T0600"},
 		{"{slot}", "{%Y%m%d06..%Y%m%d18}", "2027011504"},
+		{"{slot}", "{%Y%m%d06..%Y%m%d18}", "2027011506"},
 		{"{slot}", "{%Y-%m-%dT06..%Y-%m-%dT18}", "2027-01-15T04"},
-		{"{day}/{hour}", "%Y-%m-%d/{6..18}", "2027-01-15/4"},
-		{"v2/{hour}/{shard}/{day}", "v2/{06..18}/{01..02}/%Y%m%d", "v2/04/02/20270115"},
+		{"{hour}", "%Y%m%d{06..18}", "2027-01-15T04"},
+		{"{hour}", "%Y-%m-%d", "2027-01-15T04"},
+		{"{day}/{hour}", "%Y-%m-%d/{6..18}", "2027-01-15/{hour}"},
+		{"v2/{hour}/{shard}/{day}", "v2/{06..18}/{01..02}/%Y%m%d", "v2/{hour}/{shard}/20270115"},
+		{"{slot}", "{a,b}-%Y%m%d", "b-20270115"},
 		{"{day}", "%Y%m{01..07}", "20270115"},
 		{"{minute}", "%Y%m%d%H{00..15}", "202701150430"},
 	} {
 		spec, err := compileJSON(t, `"partition": "rollup/{meter}/`+test.pattern+`", "sources": [{"stream_prefix": "meter/{meter}/", "time_field": "at"}],
 			"schedule": {"cron": "0 19 * * *", "partition": "rollup/{north,south}/`+test.scheduled+`"}`)
 		require.NoError(t, err, test)
-		source, eventTime := spec.Sources[0], time.Date(2027, 1, 15, 4, 30, 0, 0, time.UTC)
-		names, err := source.ExpandPartitions("site", source.MatchStream("meter/north/power")[0], eventTime)
-		require.NoError(t, err, test)
-		require.Contains(t, names, "site/rollup/north/"+test.expected, test)
-		for _, interval := range []time.Duration{time.Minute, time.Hour, 24 * time.Hour} {
-			laterTime := eventTime.Add(interval)
-			if source.FormatTime(laterTime) == source.FormatTime(eventTime) {
-				laterNames, err := source.ExpandPartitions("site", source.MatchStream("meter/north/power")[0], laterTime)
-				require.NoError(t, err, test)
-				require.Equal(t, names, laterNames, "the search expands only one of the times that have the same text")
-			}
+		eventTime := time.Date(2027, 1, 15, 4, 30, 0, 0, time.UTC)
+		names := listEventPaths(spec, "site/meter/north/power", eventTime)
+		require.Contains(t, names, "rollup/north/"+test.expected, test)
+		if !strings.Contains(test.expected, "{") {
+			require.NoError(t, spec.CheckPath("rollup/north/"+test.expected), test)
 		}
 		for _, name := range names {
-			require.Contains(t, name, "site/rollup/north/", test)
+			require.Contains(t, name, "rollup/north/", test)
 		}
 	}
 }
@@ -198,9 +217,8 @@ func TestEventNextToADaylightSavingChangeSelectsThePartitionOfItsPeriod(t *testi
 		for text, expected := range expectedByTime {
 			eventTime, err := time.Parse(time.RFC3339, text)
 			require.NoError(t, err)
-			names, err := spec.Sources[0].ExpandPartitions("site", nil, eventTime)
-			require.NoError(t, err)
-			require.Contains(t, names, "site/rollup/"+expected, text)
+			names := listEventPaths(spec, "site/sensor/1", eventTime)
+			require.Contains(t, names, "rollup/"+expected, text)
 		}
 	}
 }
@@ -212,7 +230,7 @@ func TestFilterOfAPartitionStartsAtItsTimeInEveryFormat(t *testing.T) {
 		{"{hour}", "%Y%m%dT%H%z", "20270109T16+0100", "2027-01-09T15:00:00Z"},
 		{"{year}/{month}/{day}", "%Y/%m/%d", "2027/01/09", "2027-01-08T23:00:00Z"},
 		{"{meter}/{day}", "{north,south}/%d.%m.%Y", "east/09.01.2027", "2027-01-08T23:00:00Z"},
-		{"{hour}", "%Y%m%d{06..18}", "2027010921", "2027-01-08T23:00:00Z"},
+		{"{hour}", "%Y%m%d{06..18}", "2027010921", "2027-01-09T20:00:00Z"},
 		{"{hour}", "%H", "16", "0001-01-01T00:00:00Z"},
 		{"{hour}", "%Y%m%d%H", "other", "0001-01-01T00:00:00Z"},
 		{"{hour}", "{1,2}%Y%m{01..28}", "120270109", "0001-01-01T00:00:00Z"},
@@ -235,12 +253,21 @@ func TestEventSelectsItsPartitionInTheCompactFormatsOfItsVariable(t *testing.T) 
 		spec, err := compileJSON(t, `"partition": "rollup/{meter}/{`+variable+`}", "sources": [{"stream_prefix": "meter/{meter}/", "time_field": "at"}]`)
 		require.NoError(t, err)
 		source := spec.Sources[0]
-		names, err := source.ExpandPartitions("site", map[string]string{"meter": "a"}, eventTime)
-		require.NoError(t, err)
+		names := listEventPaths(spec, "site/meter/a/1", eventTime)
 		for _, value := range values {
-			require.Contains(t, names, "site/rollup/a/"+value)
+			require.Contains(t, names, "rollup/a/"+value)
 			filter := source.NewFilter("site", map[string]string{"meter": "a", variable: value})
 			require.Equal(t, source.NewFilter("site", map[string]string{"meter": "a", variable: values[0]}).Since.UTC(), filter.Since.UTC(), value)
 		}
+	}
+}
+
+func TestDeclaredTimeVariableOfARemoteInputMatchesAnyTime(t *testing.T) {
+	job := api.Job{Name: "a", Partition: "a/{week}", Command: []string{"true"}, Inputs: []string{"@hq/model/{week}"}}
+	for _, declared := range []*api.JobTime{nil, {Variable: "week", Format: "%Y-%m-%d", Period: "1w"}} {
+		job.Time = declared
+		spec, err := Compile(job)
+		require.NoError(t, err)
+		require.Equal(t, declared != nil, spec.DeclaresRemoteInput("site", "hq/model/2027-01-04"))
 	}
 }

@@ -30,15 +30,9 @@ func (t *Ticks) ExpandPartitions(realm string, tick time.Time) ([]string, error)
 }
 
 func (t *Ticks) formatPath(instant time.Time) string {
-	replacements := []string{"%Y", "2006", "%m", "01", "%d", "02", "%H", "15", "%M", "04", "%S", "05"}
 	// In a range of hours, each hour has its own offset.
-	if t.definition.TimeZone == "" || !hourIntervalSyntax.MatchString(t.definition.Partition) {
-		replacements = append(replacements, partition.OffsetVerb, "-0700")
-	}
-	for index := 1; index < len(replacements); index += 2 {
-		replacements[index] = instant.In(t.location).Format(replacements[index])
-	}
-	return strings.NewReplacer(replacements...).Replace(t.definition.Partition)
+	includesOffset := t.definition.TimeZone == "" || !hourIntervalSyntax.MatchString(t.definition.Partition)
+	return replaceVerbs(t.definition.Partition, instant.In(t.location), includesOffset)
 }
 
 // listPeriodPaths returns the path that instant has in the schedule's format. If no adjacent tick
@@ -94,7 +88,7 @@ func (t *Ticks) listPartitionTimes(tick time.Time) (instants []time.Time) {
 
 // buildsPastHours reports whether the partitions are hours, or parts of hours, that precede their ticks.
 func (t *Ticks) buildsPastHours() bool {
-	return t.definition.Offset < 0 && strings.Contains(t.definition.Partition, "%H")
+	return t.definition.Offset < 0 && strings.Contains(t.definition.Partition, "%H") && !t.hasLongPeriods
 }
 
 // isRepeatedLater reports whether tick names the first occurrence of a repeated hour,

@@ -12,7 +12,6 @@ import (
 	cron "github.com/netresearch/go-cron"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/orchestrator/partition"
 	"github.com/kolvana/realmlog/internal/orchestrator/timezone"
 )
 
@@ -33,14 +32,17 @@ var cronParser = cron.MustNewParser(cron.SecondOptional | cron.Minute | cron.Hou
 // time, so it fires 23 or 25 times on those days.
 type Ticks struct {
 	definition api.Schedule
-	location   *time.Location
+	localClock
+	// hasLongPeriods is true if the job declares periods of more than an hour.
+	hasLongPeriods bool
 	// fields is evaluated on wall clock readings expressed in UTC. It is nil for @every.
 	fields   *cron.SpecSchedule
 	interval time.Duration
 }
 
-func (v *validator) compileSchedule(definition api.Schedule, pattern *partition.Pattern) *Ticks {
-	ticks := &Ticks{definition: definition}
+func (v *validator) compileSchedule(spec *Spec) *Ticks {
+	definition := *spec.Schedule
+	ticks := &Ticks{definition: definition, hasLongPeriods: spec.scale != nil && spec.scale.exceedsHour()}
 	v.recordError("schedule.cron", ticks.parseCron())
 	var err error
 	ticks.location, err = timezone.Load(definition.TimeZone)
@@ -56,13 +58,21 @@ func (v *validator) compileSchedule(definition api.Schedule, pattern *partition.
 	if sample.IsZero() {
 		v.recordError("schedule.cron", fmt.Errorf("%q never fires", definition.Cron))
 	}
-	err = ticks.validatePartitions(sample, pattern)
+	err = ticks.validatePartitions(sample, spec)
 	if err != nil && strings.Contains(definition.Partition, "..") && slices.ContainsFunc(ticks.listSampleTicks(sample), func(tick time.Time) bool {
-		return !tick.IsZero() && ticks.validatePartitions(tick, pattern) == nil
+		return !tick.IsZero() && ticks.validatePartitions(tick, spec) == nil
 	}) {
-		err, v.needsBoundSamples = nil, true
+		err = nil
 	}
 	v.recordError("schedule.partition", err)
+	if spec.scale != nil {
+		for _, tick := range ticks.listSampleTicks(sample) {
+			names, _ := ticks.ExpandPartitions("realm", tick) // A tick may have no valid partitions.
+			if len(names) > 0 && !tick.IsZero() && v.err == nil {
+				v.recordError("schedule.partition", spec.checkScheduledName(names[0]))
+			}
+		}
+	}
 	return ticks
 }
 
@@ -94,18 +104,26 @@ func hasWildcardDayField(expression string) bool {
 	return len(fields) >= 5 && (fields[len(fields)-3][0] == '*' || fields[len(fields)-1][0] == '*')
 }
 
-func (t *Ticks) validatePartitions(sample time.Time, pattern *partition.Pattern) error {
+func (t *Ticks) validatePartitions(sample time.Time, spec *Spec) error {
 	if t.definition.Partition == "" {
 		return errors.New(`a path such as "rollup/%Y-%m-%dT%H" is required`)
 	}
 	names, err := t.ExpandPartitions("realm", sample)
 	for _, name := range names {
-		_, path := api.SplitStream(name)
-		if _, matches := pattern.Match(path); !matches {
-			return fmt.Errorf("%q gives %q, which the job's partition pattern does not match", t.definition.Partition, path)
-		}
+		err = cmp.Or(err, spec.checkScheduledName(name))
 	}
 	return err
+}
+
+func (s *Spec) checkScheduledName(name string) error {
+	_, path := api.SplitStream(name)
+	if _, matches := s.Pattern.Match(path); !matches {
+		return fmt.Errorf("%q gives %q, which the job's partition pattern does not match", s.Schedule.Partition, path)
+	}
+	if s.scale == nil {
+		return nil
+	}
+	return s.CheckPath(path)
 }
 
 // ListDue returns the ticks in (last, now], or the latest of them if they exceed the catch-up bound.
@@ -194,40 +212,4 @@ func (t *Ticks) followsElapsedTime(wallClock time.Time) bool {
 		return true
 	}
 	return t.buildsPastHours() && len(t.listInstants(wallClock)) == 2 && len(t.listInstants(wallClock.Add(time.Duration(t.definition.Offset)))) == 2
-}
-
-func (t *Ticks) readOffset(instant time.Time) time.Duration {
-	return timezone.ReadOffset(t.location, instant)
-}
-
-func (t *Ticks) readWallClock(instant time.Time) time.Time {
-	return instant.UTC().Add(t.readOffset(instant))
-}
-
-// listNearbyOffsets returns the offsets from UTC that apply within a day of instant, in time order.
-func (t *Ticks) listNearbyOffsets(instant time.Time) []time.Duration {
-	earlier, later := t.readOffset(instant.Add(-24*time.Hour)), t.readOffset(instant.Add(24*time.Hour))
-	if earlier == later {
-		return []time.Duration{earlier}
-	}
-	return []time.Duration{earlier, later}
-}
-
-// listInstants returns the zero, one or two instants at which the local clock reads wallClock, in time order.
-func (t *Ticks) listInstants(wallClock time.Time) []time.Time {
-	var instants []time.Time
-	for _, offset := range t.listNearbyOffsets(wallClock) {
-		if instant := wallClock.Add(-offset); t.readOffset(instant) == offset {
-			instants = append(instants, instant)
-		}
-	}
-	return instants
-}
-
-// resolveWallClock returns the one instant that stands for wallClock.
-func (t *Ticks) resolveWallClock(wallClock time.Time) time.Time {
-	if instants := t.listInstants(wallClock); len(instants) > 0 {
-		return instants[0]
-	}
-	return wallClock.Add(-t.listNearbyOffsets(wallClock)[0])
 }

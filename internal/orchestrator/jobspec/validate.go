@@ -9,6 +9,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/orchestrator/partition"
@@ -49,8 +51,6 @@ func ValidatePriority(priority int) error {
 type validator struct {
 	job string
 	err error
-	// needsBoundSamples is that of the Spec.
-	needsBoundSamples bool
 }
 
 func (v *validator) recordError(key string, err error) {
@@ -78,7 +78,14 @@ func Compile(job api.Job) (*Spec, error) {
 	if v.err != nil {
 		return nil, v.err
 	}
-	spec := &Spec{Job: job, Pattern: pattern}
+	spec := &Spec{Job: job, Pattern: pattern, clock: localClock{time.UTC}}
+	spec.getTimes = sync.OnceValue(spec.convertTimes)
+	if job.Time != nil {
+		if spec.scale = v.compileTime(spec); v.err != nil {
+			return nil, v.err
+		}
+		spec.clock = spec.scale.localClock
+	}
 	v.checkProcess(job)
 	v.checkCode(job)
 	v.checkInputs(spec)
@@ -90,13 +97,15 @@ func Compile(job api.Job) (*Spec, error) {
 	v.recordError("max_concurrency", validateNonNegative(job.MaxConcurrency))
 	v.recordError("priority", ValidatePriority(job.Priority))
 	if job.Schedule != nil {
-		spec.Ticks = v.compileSchedule(*job.Schedule, pattern)
+		if spec.Ticks = v.compileSchedule(spec); v.err != nil {
+			return nil, v.err
+		}
+		spec.clock = spec.Ticks.localClock
 	}
 	v.compileSources(spec)
 	if v.err != nil {
 		return nil, v.err
 	}
-	spec.needsBoundSamples = v.needsBoundSamples
 	return spec, nil
 }
 
@@ -107,26 +116,41 @@ func (v *validator) checkProcess(job api.Job) {
 	v.checkEach("command", job.Command, validateArgument)
 	v.checkEach("labels", job.Labels, func(label string) error { return api.ValidateText("label", label, api.MaxBuildIDBytes) })
 	for _, name := range slices.Sorted(maps.Keys(job.Env)) {
-		if !environmentSyntax.MatchString(name) || strings.HasPrefix(name, "REALMLOG_") {
-			v.recordError("env."+name, fmt.Errorf("name %q must match [A-Za-z_][A-Za-z0-9_]* and not start with REALMLOG_", name))
-		}
+		v.recordError("env."+name, ValidateVariableName(name))
 		v.recordError("env."+name, validateArgument(job.Env[name]))
 	}
+	v.checkEach("secrets", job.Secrets, func(name string) error {
+		if _, isRepeated := job.Env[name]; isRepeated {
+			return fmt.Errorf("name %q is also a key of env", name)
+		}
+		return ValidateVariableName(name)
+	})
+}
+
+// ValidateVariableName checks the name of an environment variable of a job. The error omits what may be a value.
+func ValidateVariableName(name string) error {
+	if name, _, hasValue := strings.Cut(name, "="); hasValue {
+		return fmt.Errorf("name %.100q must not be followed by a value", name)
+	}
+	if !environmentSyntax.MatchString(name) || strings.HasPrefix(name, "REALMLOG_") {
+		return fmt.Errorf("name %.100q must match [A-Za-z_][A-Za-z0-9_]* and not start with REALMLOG_", name)
+	}
+	return nil
 }
 
 func (v *validator) checkCode(job api.Job) {
 	if job.Version != "" {
 		v.recordError("version", api.ValidateText("version", string(job.Version), api.MaxBuildIDBytes))
 	}
-	if job.CodeHash != "" && !hashSyntax.MatchString(job.CodeHash) {
-		v.recordError("code_hash", fmt.Errorf("%.100q must be 64 lower-case hexadecimal digits", job.CodeHash))
+	if job.CodeHash != "" && job.CodeHash != api.NoCode && !hashSyntax.MatchString(job.CodeHash) {
+		v.recordError("code_hash", fmt.Errorf("%.100q must be 64 lower-case hexadecimal digits, or %s", job.CodeHash, api.NoCode))
 	}
 }
 
 func (v *validator) checkInputs(spec *Spec) {
-	inputCount := v.countInputs("inputs", spec.Inputs, spec.Pattern) + v.countInputs("optional_inputs", spec.OptionalInputs, spec.Pattern)
-	if inputCount > api.MaxRunInputs {
-		v.recordError("inputs", fmt.Errorf("they name %d partitions; the limit is %d", inputCount, api.MaxRunInputs))
+	spec.inputCount = v.countInputs("inputs", spec.Inputs, spec) + v.countInputs("optional_inputs", spec.OptionalInputs, spec)
+	if spec.inputCount > api.MaxRunInputs {
+		v.recordError("inputs", fmt.Errorf("they name %d partitions; the limit is %d", spec.inputCount, api.MaxRunInputs))
 	}
 	if spec.OptionalAfter < 0 || (spec.OptionalAfter > 0) != (len(spec.OptionalInputs) > 0) {
 		v.recordError("optional_after", errors.New("optional_inputs and a positive optional_after, such as 6h, require each other"))
@@ -135,21 +159,23 @@ func (v *validator) checkInputs(spec *Spec) {
 
 // countInputs expands templates with sample values. A variable may be a bound
 // of an interval, so a template is valid if it expands for one kind of value.
-func (v *validator) countInputs(key string, templates []string, pattern *partition.Pattern) (inputCount int) {
+func (v *validator) countInputs(key string, templates []string, spec *Spec) (inputCount int) {
 	scope := InputScope{
-		Realm: "realm", Values: make(map[string]string), FindZone: func(string) string { return "UTC" },
+		isSample: true, Job: spec, Realm: "realm", Values: make(map[string]string), FindZone: func(string) string { return "UTC" },
 		MatchRealms: func(string) ([]string, error) { return []string{"realm"}, nil },
 	}
 	v.checkEach(key, templates, func(template string) (err error) {
 		fixedSamples := []string{"2027-01-01T00", "2027-01-01", "2027-01", "99", "0"}
 		for index, sample := range slices.Concat(fixedSamples, listBoundSamples(template)) {
-			for _, name := range pattern.Variables() {
+			for _, name := range spec.Pattern.Variables() {
 				scope.Values[name] = sample
+			}
+			if spec.scale != nil && index < len(fixedSamples) {
+				maps.Copy(scope.Values, spec.scale.formatValues(formatSamples[0]))
 			}
 			names, sampleErr := scope.ExpandInputs([]string{template})
 			if sampleErr == nil {
 				inputCount += len(names)
-				v.needsBoundSamples = v.needsBoundSamples || index >= len(fixedSamples)
 				return nil
 			}
 			if index < len(fixedSamples) {

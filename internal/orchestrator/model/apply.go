@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/orchestrator/jobspec"
 	"github.com/kolvana/realmlog/internal/orchestrator/partition"
 )
 
@@ -27,6 +26,9 @@ func (s *State) Apply(event api.Event) (err error) {
 	case KindWant:
 		return s.applyWantEvent(name, event)
 	case KindPartition:
+		if target := s.Targets[s.Realm+"/"+name]; target != nil && event.Seal {
+			target.IsSealed = true
+		}
 		s.notifyObserver(KindPartition, s.Realm+"/"+name)
 		return nil
 	case KindJob:
@@ -48,11 +50,12 @@ func (s *State) Apply(event api.Event) (err error) {
 		s.applyLogEvent(name, event)
 		return nil
 	case KindStale:
+		s.notifyObserver(KindPartition, s.Realm+"/"+name)
 		return s.applyStaleEvent(s.Realm+"/"+name, event)
 	case KindPresence:
 		s.RecordRenewal(name)
 		return nil
-	case KindOutput, KindCode, KindConsumer, KindQueue, KindOutbox:
+	case KindOutput, KindCopy, KindCode, KindConsumer, KindQueue, KindOutbox, KindOperation, KindCommand:
 		return nil
 	}
 	return errUnexpected
@@ -99,9 +102,6 @@ func (s *State) applySchedulerEvent(event api.Event) error {
 	case InboxStream(s.Realm):
 		return applyData(event, TypeStreamImported, s.applyImport)
 	}
-	if event.Type == TypeAncestorsImported {
-		s.notifyObserver(TaintsKey.Kind, TaintsKey.Name)
-	}
 	return nil
 }
 
@@ -111,7 +111,7 @@ func DecodeJob(event api.Event) (*Job, error) {
 	_, job.Key = SplitStream(event.Stream)
 	expectedKey, err := "", errUnexpected
 	switch event.Type {
-	case TypeJobDefined, TypeJobDefinedV2:
+	case TypeJobDefined, TypeJobDefinedV2, TypeJobDefinedV3, TypeCanaryDefined:
 		var defined JobDefined
 		defined, err = Decode[JobDefined](event)
 		job.Info = NewJobInfo(defined, partition.Realm(event.Stream), event.Version)
@@ -127,8 +127,10 @@ func DecodeJob(event api.Event) (*Job, error) {
 	if job.Key != expectedKey {
 		return nil, fmt.Errorf("job %q does not belong in stream %q", job.Info.Name, event.Stream)
 	}
-	job.Spec, err = jobspec.Compile(job.Info.Job)
-	if err != nil {
+	if len(job.Info.CanaryRealms) > 0 != (event.Type == TypeCanaryDefined) && event.Type != TypeJobImported {
+		return nil, errUnexpected
+	}
+	if err := job.Compile(); err != nil {
 		return nil, err
 	}
 	return job, nil
@@ -144,12 +146,18 @@ func (s *State) applyJobEvent(key string, event api.Event) error {
 	case TypeJobDeleted:
 		delete(s.Jobs, key)
 		delete(s.LastTicks, key)
+		delete(s.Canaries, key)
 	default:
 		job, err := DecodeJob(event)
 		if err != nil {
 			return err
 		}
-		s.Jobs[key] = job
+		if event.Type == TypeCanaryDefined {
+			s.setCanary(job)
+		} else {
+			s.Jobs[key] = job
+			delete(s.Canaries, key)
+		}
 	}
 	previous := s.activeJobs
 	s.indexJobs()
@@ -164,6 +172,7 @@ func (s *State) applyJobEvent(key string, event api.Event) error {
 			target.DiscoveredInputs = nil
 		}
 	}
+	s.updateSourceGaps(previous)
 	s.updateScans(key)
 	for _, job := range s.activeJobs {
 		// A schedule has no ticks before it takes effect.
@@ -206,7 +215,8 @@ func (s *State) applyBackfillEvent(id string, event api.Event) error {
 		delete(s.Backfills, id)
 		s.addBackfillCount(id, -1)
 		for _, want := range SortByCreation(s.Wants) {
-			if want.BackfillID == id && want.Outcome == nil {
+			isCanceledInput := want.ConsumerBackfillID == id && event.Type == TypeBackfillCanceled
+			if (want.BackfillID == id || isCanceledInput) && want.Outcome == nil {
 				s.detachWant(want)
 				s.decideWant(want, WantOutcome{State: api.WantCanceled, Message: "the backfill was canceled"})
 			}

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -72,10 +73,12 @@ func (s *State) createRun(event api.Event) error {
 	}
 	run := &Run{Header: header, RunScheduled: scheduled, WorkerNonce: worker.Nonce, Renewed: true}
 	s.Runs[run.ID] = run
-	delete(s.InputWatches, run.Partition)
+	delete(s.Resumptions, run.Partition)
 	s.HasRemoteInputs = s.HasRemoteInputs || slices.ContainsFunc(run.Inputs, func(input Input) bool { return partition.Realm(input.Partition) != s.Realm })
 	s.indexRun(run)
-	s.Targets[run.Partition].DiscoveredInputs = run.DiscoveredInputs
+	target := s.Targets[run.Partition]
+	target.DiscoveredInputs = run.DiscoveredInputs
+	target.HasInheritedInputs = target.HasInheritedInputs || run.Replaces != nil && run.Attempt == 1 && target.LastRunEnd == 0
 	if worker.State != api.WorkerReady {
 		s.notifyObserver(KindWorker, worker.Name)
 	}
@@ -103,24 +106,21 @@ func (s *State) endRun(run *Run, outcome RunOutcome, endedAt time.Time) {
 	target := s.Targets[run.Partition]
 	target.Run, target.LastRunEnd = nil, s.Position
 	if job, _ := s.activeJobs.FindJob(run.Partition); job != nil && job.HasDefinition(run.Job) {
-		if target.HasInheritedInputs && len(run.Inputs)+len(run.OmittedInputs)+len(outcome.Missing) > api.MaxRunInputs {
+		if target.HasInheritedInputs && len(run.Inputs)+len(run.OmittedInputs)+len(outcome.Missing) > api.MaxDiscoveredInputs {
 			// The job reports again those that it still needs.
 			target.DiscoveredInputs, target.HasInheritedInputs = nil, false
 		}
 		target.DiscoveredInputs = mergeNames(target.DiscoveredInputs, outcome.Missing)
 	}
-	target.HasTaintedRun = target.HasTaintedRun || outcome.Reason == ReasonTainted
-	if outcome.State == api.RunSucceeded {
-		s.recordSuccess(target, run)
-	}
-	if outcome.State == api.RunSucceeded && len(run.OmittedInputs) > 0 {
-		s.addInputWatch(run.Partition, InputWatch{RunID: run.ID, Inputs: run.OmittedInputs})
+	if outcome.State == api.RunCanceled && run.Replaces != nil {
+		s.requeueRebuild(run.Partition)
 	}
 	switch {
-	case outcome.State == api.RunSucceeded && (s.mayBeTainted(run) || s.NeedsStaleCheck(target)):
-		// The scheduler decides the wants, after it has checked the lineage.
 	case outcome.State == api.RunSucceeded:
-		s.decideTarget(run.Partition, WantOutcome{State: api.WantSatisfied, RunID: run.ID})
+		// The scheduler decides the wants, because that needs the Evaluator.
+		s.recordSuccess(target, run)
+		s.recordReplacement(run)
+		target.HasInheritedInputs = true
 	case outcome.Reason == ReasonRequested:
 		s.decideTarget(run.Partition, WantOutcome{State: api.WantCanceled, RunID: run.ID, Message: outcome.Message})
 	case outcome.Reason == ReasonInputsDeleted:
@@ -142,16 +142,14 @@ func (s *State) retryOrFail(target *Target, run *Run, outcome RunOutcome, endedA
 		s.delayRetry(target, endedAt, delay)
 		return
 	}
-	if run.HasOutdatedInputs {
-		// The job may reject that mix of inputs, so the wants get new attempts once the other realm has rebuilt its instance.
-		target.AwaitsCurrentInputs, target.FailedAttempts, target.Failures = true, 0, nil
-		return
-	}
 	message := FormatMessage("attempt %d, the last, failed in run %s: %s", run.Attempt, run.ID, outcome.Message)
 	failure := WantOutcome{State: api.WantFailed, RunID: run.ID, Message: message}
-	// A want must reflect the source events that precede it. One that follows the start of run therefore gets attempts of its own.
-	index := slices.IndexFunc(target.Wants, func(want *Want) bool { return want.Position > run.Position && want.NeedsCurrentInstance() })
-	if index >= 0 && (len(run.Job.Sources) > 0 || len(run.Inputs) > 0 && s.NeedsStaleCheck(target)) {
+	// A want for which the failed trace is too old gets attempts of its own.
+	mayBeStale := len(run.Job.Sources)+len(run.OmittedInputs) > 0 || len(run.Inputs) > 0 && (len(s.Stale)+len(s.SourcePositions) > 0 || s.HasRemoteInputs)
+	if index := slices.IndexFunc(target.Wants, func(want *Want) bool {
+		isLater := want.NeedsCurrentInstance() && want.Position > cmp.Or(run.SourcePosition, run.Position)
+		return mayBeStale && isLater || want.Source == SourceStale && want.Position > run.Position
+	}); index >= 0 {
 		laterWants := slices.Clone(target.Wants[index:])
 		target.Wants = target.Wants[:index]
 		s.decideTarget(run.Partition, failure)

@@ -8,16 +8,19 @@ import (
 	"github.com/kolvana/realmlog/internal/orchestrator/partition"
 )
 
-// TaintsKey tells an observer that the results of a LineageCheck may have changed.
+// TaintsKey tells an observer that the open taints among the Facts have changed.
 var TaintsKey = Key{Kind: KindTaint}
 
 // ParseRoots returns the partitions that the taint names directly.
 func (t TaintCreated) ParseRoots() (partition.Range, error) {
-	if t.Partition == "" && len(t.Instances) > 0 {
+	if t.Partition == "" && (len(t.Instances) > 0 || t.Ticks != nil) {
 		return partition.Range{}, nil
 	}
 	return partition.ParseRealmRange(t.Partition, api.MaxTaintPartitions)
 }
+
+// ConfirmationIDPrefix starts the ID of a want with SourceConfirmation, and of a taint that names no instance and only asks another realm for an answer.
+const ConfirmationIDPrefix = GeneratedIDPrefix + "confirm:"
 
 // IsFromClient reports whether a client of this or another realm has created the taint.
 func (t *Taint) IsFromClient() bool {
@@ -33,7 +36,9 @@ func (s *State) applyTaintEvent(id string, event api.Event) error {
 	case event.Seal && (taint != nil || s.OutgoingTaints[id] != nil):
 		delete(s.Taints, id)
 		delete(s.OutgoingTaints, id)
-		s.notifyObserver(TaintsKey.Kind, TaintsKey.Name)
+		if taint == nil || taint.Cause != CauseReplaced {
+			s.notifyObserver(TaintsKey.Kind, TaintsKey.Name)
+		}
 		return nil
 	case taint != nil:
 		return applyData(event, TypeTaintAdvanced, taint.applyStep)
@@ -56,6 +61,10 @@ func (s *State) createTaint(event api.Event) error {
 	} else {
 		s.OutgoingTaints[taint.ID] = taint
 	}
+	if created.Cause == CauseReplaced {
+		s.Replaced = slices.DeleteFunc(s.Replaced, func(replaced api.Instance) bool { return slices.Contains(created.Instances, replaced) })
+		return nil
+	}
 	s.LastTaintPosition = event.Position
 	s.notifyObserver(TaintsKey.Kind, TaintsKey.Name)
 	return nil
@@ -65,6 +74,8 @@ func (t *Taint) applyStep(step TaintAdvanced) {
 	visitedCount := min(max(step.VisitedCount, 0), len(t.Frontier))
 	t.Frontier = slices.Concat(t.Frontier[visitedCount:], step.Instances)
 	t.NextIndex, t.NextConsumer = max(step.NextIndex, t.NextIndex), max(step.NextConsumer, 0)
+	t.TaintCursor = step.TaintCursor
+	t.HasTainted = t.HasTainted || len(step.Instances) > 0
 }
 
 func (s *State) applyImport(imported StreamImported) {
@@ -74,10 +85,7 @@ func (s *State) applyImport(imported StreamImported) {
 	if imported.Stream != "" {
 		s.Imports[imported.Stream] = imported.ImportCursor
 	}
-	if kind, _ := SplitStream(imported.Stream); kind != KindOutbox && kind != KindJob {
+	if len(imported.AppliedTaints) > 0 {
 		s.notifyObserver(TaintsKey.Kind, TaintsKey.Name)
 	}
 }
-
-// mayBeTainted reports whether a taint has been created since the scheduler checked the lineage of run.
-func (s *State) mayBeTainted(run *Run) bool { return run.CheckedPosition < s.LastTaintPosition }

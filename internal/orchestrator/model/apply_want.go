@@ -56,7 +56,7 @@ func (s *State) applyWantEvent(id string, event api.Event) error {
 			}
 		}
 		if err == nil && created.Source == SourceResume {
-			s.endResumptionWatch(created.Partition)
+			delete(s.Resumptions, created.Partition)
 		}
 		if err == nil && created.Source == SourceInput {
 			delete(s.InputFailures, created.Partition)
@@ -100,6 +100,9 @@ func (s *State) indexWant(want *Want) {
 	if want.Source == SourceInput && want.Outcome == nil && !want.CancelRequested {
 		s.inputWants[want.Partition] = append(s.inputWants[want.Partition], want)
 	}
+	if want.Source == SourceConfirmation {
+		s.confirmationWants[want.Partition] = want
+	}
 	if want.Outcome == nil && partition.Realm(want.Partition) == s.Realm {
 		target := s.ensureTarget(want.Partition)
 		target.Wants = append(target.Wants, want)
@@ -116,7 +119,6 @@ func (s *State) detachWant(want *Want) {
 func (s *State) decideWant(want *Want, outcome WantOutcome) {
 	want.Outcome = &outcome
 	s.notifyObserver(KindWant, want.ID)
-	// Ending the input's want here, before its sealing event, lets the waiting partition be scheduled in the round that frees the input's slot.
 	s.endInputWant(want, outcome)
 }
 
@@ -139,9 +141,8 @@ func (s *State) endWant(want *Want, outcome WantOutcome) {
 	s.EndsSinceListing++
 	s.detachWant(want)
 	s.endInputWant(want, outcome)
-	if outcome.AwaitedInput != "" && want.ExpiresAt.IsZero() && partition.Realm(want.Partition) == s.Realm {
-		s.addInputWatch(want.Partition, InputWatch{Inputs: []string{outcome.AwaitedInput}})
-	}
+	s.recordConfirmation(want, outcome)
+	s.recordObligation(want, outcome)
 	if len(s.Wants) == 0 {
 		clear(s.InputFailures)
 	}
@@ -151,5 +152,22 @@ func (s *State) endWant(want *Want, outcome WantOutcome) {
 		} else {
 			backfill.Progress.FailedCount++
 		}
+	}
+}
+
+// recordObligation notes when the partition of want, which has ended with outcome, is to be requested again.
+func (s *State) recordObligation(want *Want, outcome WantOutcome) {
+	isRebuild := want.Source == SourceStale || want.Source == SourceResume
+	switch {
+	case !want.ExpiresAt.IsZero() || partition.Realm(want.Partition) != s.Realm:
+	case isRebuild && outcome.FailureKind == FailureUnresolvedInputs && partition.Realm(outcome.FailedInput) == s.Realm:
+		// Nothing else would request that input again.
+		s.Resumptions[want.Partition] = &Resumption{Position: s.Position}
+	case outcome.AwaitedInput != "" && outcome.AwaitedInput != want.Partition:
+		s.Resumptions[want.Partition] = &Resumption{Inputs: []string{outcome.AwaitedInput}, Position: s.Position, Tick: want.Tick}
+	case (isRebuild || want.Source == SourceTaint) && outcome.State == api.WantFailed && outcome.RunID == "":
+		s.Resumptions[want.Partition] = &Resumption{Position: s.Position}
+	case isRebuild && outcome.State == api.WantCanceled && !outcome.Superseded:
+		s.requeueRebuild(want.Partition)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/orchestrator/jobspec"
@@ -32,6 +33,9 @@ func IsRetryable(err error) bool {
 // Batch builds one atomic append. Its event IDs derive from its own ID, so a
 // retry is a duplicate, and a racing writer with another ID gets a conflict.
 type Batch struct {
+	// RealmTime is the realm clock of the scheduler, or zero for another writer.
+	RealmTime time.Time
+
 	realm, id string
 	appends   []api.StreamAppend
 	indexes   map[string]int
@@ -62,6 +66,13 @@ func (b *Batch) Seals(stream string) bool {
 // the limits of an append leaves room for the largest single step.
 func (b *Batch) IsFull() bool {
 	return len(b.appends) >= api.MaxAppendEvents/5 || b.byteCount >= api.MaxAppendBytes/4
+}
+
+// HasOversizedEvent reports whether the store would refuse the batch for the size of an event.
+func (b *Batch) HasOversizedEvent() bool {
+	return slices.ContainsFunc(b.appends, func(part api.StreamAppend) bool {
+		return slices.ContainsFunc(part.Events, func(event api.NewEvent) bool { return len(event.Data) > api.MaxEventBytes })
+	})
 }
 
 // Require adds the condition that stream has the expected version. If the batch
@@ -132,7 +143,11 @@ func (b *Batch) CreateWant(id string, created WantCreated) {
 func (b *Batch) CreateRedactedWant(id string, created WantCreated, sentRank *Rank) {
 	sent := created
 	sent.InheritedRank = sentRank
+	sent.ConsumerBackfillID = ""
 	b.addRequest(KindWant, TypeWantCreated, created.Partition, created, Message{ID: id, Want: &sent})
+	if owner := partition.Realm(created.Partition); created.Tick != nil && owner != b.realm {
+		b.Add(NameTickRequestsPrefix(b.realm, created.Tick.Source)+owner, api.AnyVersion, TypeTickRequestSent, Empty{})
+	}
 }
 
 // CreateTaint adds a new taint.
@@ -147,7 +162,11 @@ func (b *Batch) CreateBackfill(id string, created BackfillCreated) {
 
 // EndWant seals an existing want, and answers the realm that it was imported from.
 func (b *Batch) EndWant(id string, outcome WantOutcome) {
-	b.AddFinal(KindWant.Stream(b.realm, id), api.StreamExists, WantEndTypes[outcome.State], outcome)
+	ended := WantEnded{WantOutcome: outcome}
+	if outcome.State == api.WantFailed || outcome.State == api.WantExpired {
+		ended.RealmTime = b.RealmTime
+	}
+	b.AddFinal(KindWant.Stream(b.realm, id), api.StreamExists, WantEndTypes[outcome.State], ended)
 	if origin, originID, isImported := SplitImportedID(id); isImported {
 		b.SendMessage(origin, Message{ID: TrimReusePrefix(originID), WantOutcome: &outcome})
 	}
@@ -191,19 +210,19 @@ func (b *Batch) CancelBackfill(id, partitions string, progress BackfillProgress)
 func (b *Batch) ScheduleRun(id string, run *RunScheduled, partitionVersion api.Version) {
 	b.Add(KindRun.Stream(b.realm, id), api.NoStream, TypeRunScheduled, run)
 	b.Add(PartitionStream(run.Partition), partitionVersion, TypePartitionBuilding, PartitionRecord{
-		RunID: id, Job: run.Job.Name, CodeVersion: run.Job.CodeVersion, CheckedPosition: run.CheckedPosition,
+		RunID: id, Job: run.Job.Name, CodeVersion: run.Job.CodeVersion, CheckedPosition: run.CheckedPosition, Trace: run.Trace,
+		Inputs: run.ReplacedInputs,
 	})
 	b.Add(KindQueue.Stream(b.realm, run.Worker), api.AnyVersion, TypeAssignmentCreated, Assignment{RunID: id})
 }
 
 // EndRun adds the terminal event of a run. The seal is what keeps a run from
-// having two. A success is conditional on the version of each local input,
-// which a taint advances.
+// having two. A success is conditional on the Input.Version of each local input.
 func (b *Batch) EndRun(id string, run *RunScheduled, expected api.Version, outcome RunOutcome) {
 	b.AddFinal(KindRun.Stream(b.realm, id), expected, RunEndTypes[outcome.State], outcome)
 	record := PartitionRecord{
 		RunID: id, Job: run.Job.Name, CodeVersion: run.Job.CodeVersion, Output: outcome.Output, Message: outcome.Message,
-		DiscoveredInputs: mergeNames(run.DiscoveredInputs, outcome.Missing),
+		DiscoveredInputs: mergeNames(run.DiscoveredInputs, outcome.Missing), Trace: run.Trace,
 	}
 	_, retries := jobspec.ComputeRetryDelay(&run.Job.Job, run.Attempt)
 	record.EndsWants = outcome.Reason == ReasonRequested || outcome.ConsumesAttempt() && !retries
@@ -216,11 +235,18 @@ func (b *Batch) EndRun(id string, run *RunScheduled, expected api.Version, outco
 		record.Inputs = run.ListInputInstances()
 		record.OmittedInputs, record.Message = run.OmittedInputs, run.Warning
 	}
-	// A taint of an input must also find the consumer that has finally failed on its content, or has reported further inputs because of it.
-	if state == api.PartitionBuilt || outcome.Reason == ReasonMissingInputs || state == api.PartitionFailed && record.EndsWants && outcome.mayDependOnInputs() {
+	isFinalFailure := state == api.PartitionFailed && record.EndsWants
+	if isFinalFailure {
+		record.OmittedInputs = run.OmittedInputs
+	}
+	if isFinalFailure && outcome.mayDependOnInputs() {
+		record.Inputs = run.ListInputInstances()
+	}
+	// A change of an input must also find the consumer that has reported further inputs because of it.
+	if len(record.Inputs) > 0 || outcome.Reason == ReasonMissingInputs {
 		for _, input := range run.Inputs {
 			b.Add(KindConsumer.Stream(b.realm, input.RunID), api.AnyVersion, TypeInstanceConsumed, api.Instance{Partition: run.Partition, RunID: id})
-			if state == api.PartitionBuilt && partition.Realm(input.Partition) == b.realm {
+			if state == api.PartitionBuilt && partition.Realm(input.Partition) == b.realm && input.Version != api.AnyVersion {
 				b.Require(PartitionStream(input.Partition), input.Version)
 			}
 		}
@@ -235,9 +261,12 @@ func (b *Batch) RevokeRun(id string, run *RunScheduled, expected api.Version, ou
 }
 
 // ListInputInstances returns the instances of Inputs.
-func (r *RunScheduled) ListInputInstances() []api.Instance {
-	var instances []api.Instance
-	for _, input := range r.Inputs {
+func (r *RunScheduled) ListInputInstances() []api.Instance { return ListInstances(r.Inputs) }
+
+// ListInstances returns the instance of each input.
+func ListInstances(inputs []Input) (instances []api.Instance) {
+	instances = slices.Grow(instances, len(inputs))
+	for _, input := range inputs {
 		instances = append(instances, input.Instance)
 	}
 	return instances

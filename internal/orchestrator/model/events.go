@@ -99,9 +99,13 @@ const (
 	SourceInput    = "input"
 	SourceTaint    = "taint"
 	SourceRemote   = "remote"
+	// SourceStale requests the replacement of a stale instance.
+	SourceStale = "stale"
 	// SourceResume repeats a want that failed because of an input. SourceOptional requests an input that a run has omitted.
 	SourceResume   = "resume"
 	SourceOptional = "optional"
+	// SourceConfirmation asks another realm whether its partition is current. See Confirmation.
+	SourceConfirmation = "confirmation"
 )
 
 // Reasons why a run failed or was canceled.
@@ -126,6 +130,8 @@ const (
 // CatalogPublished has the version of each published job's stream, by job name.
 type CatalogPublished struct {
 	Jobs map[string]api.Version `json:"jobs"`
+	// Canaries has the version of the canary of each job that has one. A realm of format version 2 ignores it.
+	Canaries map[string]api.Version `json:"canaries,omitempty"`
 }
 
 // ScheduleFired records that the wants of every tick up to Tick exist or were skipped.
@@ -142,44 +148,81 @@ type WantCreated struct {
 	Partition string `json:"partition"`
 	Source    string `json:"source"`
 	Priority  int    `json:"priority,omitempty"`
-	// TTL counts from the commit time. An imported want has ExpiresAt instead.
+	// TTL counts from the commit time. A want that an earlier release has imported has ExpiresAt instead.
 	TTL        api.Duration `json:"ttl,omitempty"`
 	ExpiresAt  time.Time    `json:"expires_at,omitzero"`
 	BackfillID string       `json:"backfill_id,omitempty"`
+	// ConsumerBackfillID names the backfill whose cancel ends this want for an optional input. It needs format version 3.
+	ConsumerBackfillID string `json:"consumer_backfill_id,omitempty"`
+	// Tick is nil unless a tick has caused the want. A rebuild has that of the partition's last run instead.
+	Tick *TickTrace `json:"tick,omitempty"`
 	// InheritedRank is set for the want of a missing input.
 	InheritedRank *Rank `json:"inherited_rank,omitempty"`
+	// NeedsCurrent is true in the want for an input of a partition that has a want with NeedsCurrentInstance.
+	NeedsCurrent bool `json:"needs_current,omitempty"`
+	// SkipsConfirmation is true if only another realm's scheduler awaits the outcome, for a want without NeedsConfirmation.
+	SkipsConfirmation bool `json:"skips_confirmation,omitempty"`
+	// SearchedPosition is, in the want for another realm's input, the position up to which every late event had its mark.
+	SearchedPosition api.Position `json:"searched_position,omitempty"`
 	// DiscoveredInputs are those of the tainted instance that the want rebuilds.
 	DiscoveredInputs []string `json:"discovered_inputs,omitempty"`
 	// RequestedAt is the Request.Time of an imported want.
 	RequestedAt time.Time `json:"requested_at,omitzero"`
-	// BacklogEnd is the end of the requester's log at the import, if the mirror had not reached it.
+	// BacklogEnd is the end of the requester's log at the import, as far as it was known.
 	BacklogEnd api.Position `json:"backlog_end,omitempty"`
 }
 
 // WantDeadlinePassed says that the TTL of a want for another realm has ended on the requester's clock. It is in the want's
-// stream in both realms. An owner whose clock is behind would otherwise underestimate how long the delivery took.
+// stream in both realms, each time with a Deadline on the clock of that realm.
 type WantDeadlinePassed struct {
 	Deadline time.Time `json:"deadline"`
 }
+
+// FailureKind classifies the failure of a want that no run has caused.
+type FailureKind string
+
+// Kinds of failure. Any other failure has none.
+const (
+	FailureNoJob            FailureKind = "no_job"
+	FailureCycle            FailureKind = "cycle"
+	FailureUnresolvedInputs FailureKind = "unresolved_inputs"
+	// FailureLostRecord says that the partition is built, but its record is in the lost prefix of a mirror.
+	FailureLostRecord FailureKind = "lost_record"
+)
 
 // WantOutcome ends a want.
 type WantOutcome struct {
 	State   api.WantState `json:"state"`
 	RunID   string        `json:"run_id,omitempty"`
 	Message string        `json:"message,omitempty"`
+	// Stale and Unconfirmed are as in api.Want.
+	Stale       bool `json:"stale,omitempty"`
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
+	// IsEvaluated marks the answer to another realm in which those two are set if they apply. A node of format version 2
+	// sets none of the three, and does not read the marks of the requester's stale partitions.
+	IsEvaluated bool `json:"evaluated,omitempty"`
 	// FailedInput is the direct or indirect input that caused the failure.
 	FailedInput string `json:"failed_input,omitempty"`
 	// AwaitedInput is the direct one. Once it is built, the partition is requested again. It needs format version 2.
-	// The want's own partition stands for the optional inputs that its failed run has omitted.
 	AwaitedInput string `json:"awaited_input,omitempty"`
-	// Superseded marks the cancel of an input's want by the scheduler.
+	// FailureKind is that of FailedInput, if there is one.
+	FailureKind FailureKind `json:"failure_kind,omitempty"`
+	// Superseded marks the end of an input's want that no consumer waits for.
 	Superseded bool `json:"superseded,omitempty"`
+}
+
+// WantEnded is the data of the event that seals a want.
+type WantEnded struct {
+	WantOutcome
+	// RealmTime is set if the want has failed or expired. After a step back of the clock, the commit time is ahead of it.
+	RealmTime time.Time `json:"realm_time,omitzero"`
 }
 
 // Input is an instance that a run reads.
 type Input struct {
 	api.Instance
-	// Version is that of the partition stream when the run was scheduled.
+	// Version is that of the instance's record, on which the run's success is conditional if the input is local.
+	// From format version 3 it is api.AnyVersion for a local input, whose replacement must not cancel the run.
 	Version     api.Version `json:"version"`
 	Output      *api.Output `json:"output,omitempty"`
 	CodeVersion string      `json:"code_version,omitempty"`
@@ -208,10 +251,12 @@ type RunScheduled struct {
 	OutputWorkers map[string]string `json:"output_workers,omitempty"`
 	// WorkerUser registered Worker. If it is set, no other user with the worker role may write for the run.
 	WorkerUser string `json:"worker_user,omitempty"`
-	// CheckedPosition is that of the State whose taints a LineageCheck found not to reach the run. It is 0 if only a check with AcceptsReplaced did.
+	// CheckedPosition is that of the State in which no input was invalid.
 	CheckedPosition api.Position `json:"checked_position,omitempty"`
-	// HasOutdatedInputs is true in that case.
-	HasOutdatedInputs bool `json:"has_outdated_inputs,omitempty"`
+	Trace
+	// ReplacedInputs are those of Trace.Replaces, for the PartitionBuilding record. A realm of format version 2
+	// reads only the last record of a partition when it searches a lineage for its own stale partitions.
+	ReplacedInputs []api.Instance `json:"-"`
 }
 
 // RunOutcome ends a run.
@@ -224,6 +269,8 @@ type RunOutcome struct {
 	Output  *api.Output  `json:"output,omitempty"`
 	// AbsentInputs are the inputs whose output the worker did not find in its output directory.
 	AbsentInputs []string `json:"absent_inputs,omitempty"`
+	// LostInputs are the inputs of which no node of their realm has some chunk.
+	LostInputs []string `json:"lost_inputs,omitempty"`
 }
 
 // NewRunFailure returns a failure with a formatted message.
@@ -261,37 +308,65 @@ type PartitionRecord struct {
 	OmittedInputs []string `json:"omitted_inputs,omitempty"`
 	// EndsWants is true if the run was canceled by request, or has failed in the last attempt. Unless its worker was at fault, no run follows for its wants.
 	EndsWants bool `json:"ends_wants,omitempty"`
-	// CheckedPosition is that of RunScheduled, in a PartitionBuilding event.
+	// CheckedPosition and Trace are those of RunScheduled, in a PartitionBuilding event.
 	CheckedPosition api.Position `json:"checked_position,omitempty"`
+	Trace
+	// TaintID, Cause and NoRebuild are those of the taint, in a PartitionTainted event.
+	TaintID   string `json:"taint_id,omitempty"`
+	Cause     Cause  `json:"cause,omitempty"`
+	NoRebuild bool   `json:"no_rebuild,omitempty"`
 }
 
+// Cause says why the scheduler has created a taint. It is empty for any other taint, and at format version 2.
+type Cause string
+
+// Causes of a taint.
+const (
+	// CauseReplaced only announces that Instances have successors. It invalidates nothing.
+	CauseReplaced Cause = "replaced"
+	// CauseEarlyTick invalidates what was built for a tick that is still not due.
+	CauseEarlyTick Cause = "early_tick"
+)
+
+// A realm of format version 2 recognizes the reason of a replacement by its first words, so those must not change.
+// A reason reaches filtered mirrors, so it names no stream or partition.
+const (
+	ReplacedReason = "stale partitions have been rebuilt"
+	LostReason     = "the output is lost, and a consumer needs it"
+)
+
 // TaintCreated is the first event of a taint. It names a range of partitions,
-// or instances that another realm has tainted.
+// a range of ticks, or instances that have been tainted or replaced.
 type TaintCreated struct {
 	Partition string         `json:"partition,omitempty"`
 	Instances []api.Instance `json:"instances,omitempty"`
 	Reason    string         `json:"reason,omitempty"`
 	NoRebuild bool           `json:"no_rebuild,omitempty"`
+	Cause     Cause          `json:"cause,omitempty"`
+	// Ticks names the runs of the owner of Partition, or of the local realm, that those ticks have caused. It needs format version 3.
+	Ticks *TickRange `json:"ticks,omitempty"`
+	// ConfirmedPosition is, in a confirmation, the position of the local taint whose effect on another realm it confirms.
+	ConfirmedPosition api.Position `json:"confirmed_position,omitempty"`
 	// RequestedAt is the Request.Time of an imported taint.
 	RequestedAt time.Time `json:"requested_at,omitzero"`
-	// EarlyWant makes the owner of Partition taint what it has built for that want, including
-	// inputs, and nothing else. An owner of format version 1 ignores it, and taints Partition.
-	EarlyWant *EarlyWant `json:"early_want,omitempty"`
 }
 
-// EarlyWant is the first want that EarlyTicks have caused for a partition of another realm. Both fields are those in the requesting realm.
-type EarlyWant struct {
-	ID       string       `json:"id"`
-	Position api.Position `json:"position"`
-}
-
-// TaintAdvanced is one step of the cascade described at Taint.
+// TaintAdvanced is one step of the search that is described at Taint.
 type TaintAdvanced struct {
 	NextIndex int `json:"next_index"`
 	// VisitedCount instances leave the front of the frontier, and Instances join its back.
 	VisitedCount int            `json:"visited_count"`
 	NextConsumer api.Version    `json:"next_consumer,omitempty"`
 	Instances    []api.Instance `json:"instances,omitempty"`
+	TaintCursor
+}
+
+// TaintCursor is the progress of a taint that only format version 3 has.
+type TaintCursor struct {
+	// NextPredecessor is an earlier instance of a tainted partition that has yet to join the frontier.
+	NextPredecessor *InstanceRecord `json:"next_predecessor,omitempty"`
+	// LastStream is the last partition stream that was compared with TaintCreated.Ticks.
+	LastStream string `json:"last_stream,omitempty"`
 }
 
 // TaintRefused ends a taint of another realm before its first step.
@@ -373,10 +448,7 @@ type Message struct {
 	Taint          *TaintCreated       `json:"taint,omitempty"`
 	Backfill       *BackfillCreated    `json:"backfill,omitempty"`
 	CancelBackfill bool                `json:"cancel_backfill,omitempty"`
-	// Ancestors is no request. ID is then that of the sender's run.
-	Ancestors *HiddenAncestors `json:"ancestors,omitempty"`
-	// ReservedInputs is no request either. A live run of the sender is built from these instances of the recipient, and should not be canceled again.
-	ReservedInputs []api.Instance `json:"reserved_inputs,omitempty"`
+	Command        *Command            `json:"command,omitempty"`
 }
 
 // StreamImported has an ImportCursor, or the IDs of outgoing taints that have taken effect in their owner and here.
@@ -393,6 +465,8 @@ type ImportCursor struct {
 	History api.HistoryID `json:"history,omitempty"`
 	// EventID is empty in format version 1.
 	EventID string `json:"event_id,omitempty"`
+	// HistoryCount is the count of events that HistoryStream had in History, or 0 if that is unknown.
+	HistoryCount int64 `json:"history_count,omitempty"`
 }
 
 // Equal reports whether both cursors name the same event in the same history.

@@ -3,6 +3,8 @@ package model
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
 	"slices"
 
 	"github.com/kolvana/realmlog/api"
@@ -14,23 +16,60 @@ const (
 	codeChunkBytes    = 256 << 10
 )
 
-// JobDefined is the data of TypeJobDefined and TypeJobDefinedV2.
+// TypeJobDefinedV3 has a JobDefined that a realm of format version 2 would misread. Such a realm skips the job.
+const TypeJobDefinedV3 = "JobDefinedV3"
+
+// JobDefined is the data of TypeCanaryDefined and of the types that IsJobDefinition accepts.
 type JobDefined struct {
 	api.Job
 	RebuildRequested bool `json:"rebuild_requested,omitempty"`
+	// CanaryRealms is set only in an event of TypeCanaryDefined.
+	CanaryRealms []string `json:"canary_realms,omitempty"`
+	// RollbackID is that of the request that has restored this definition.
+	RollbackID string `json:"rollback_id,omitempty"`
 }
 
-// IsJobDefinition reports whether events of eventType have a JobDefined.
+// IsJobDefinition reports whether events of eventType have the main definition of a job.
 func IsJobDefinition(eventType string) bool {
-	return eventType == TypeJobDefined || eventType == TypeJobDefinedV2
+	return eventType == TypeJobDefined || eventType == TypeJobDefinedV2 || eventType == TypeJobDefinedV3
 }
 
 // NewJobInfo returns the stored form of a definition. In it, CodeVersion replaces Job.Version, whose JSON name is taken.
 func NewJobInfo(defined JobDefined, realm string, version api.Version) api.JobInfo {
-	info := api.JobInfo{Job: defined.Job, Realm: realm, Version: version, RebuildRequested: defined.RebuildRequested}
-	info.CodeVersion = cmp.Or(string(defined.Version), defined.CodeHash[:min(len(defined.CodeHash), codeVersionDigits)])
+	info := api.JobInfo{Job: defined.Job, Realm: realm, Version: version, RebuildRequested: defined.RebuildRequested, CanaryRealms: defined.CanaryRealms}
+	info.CodeVersion = cmp.Or(string(defined.Version), abbreviateHash(defined.CodeHash))
 	info.Job.Version = ""
 	return info
+}
+
+func abbreviateHash(hash string) string { return hash[:min(len(hash), codeVersionDigits)] }
+
+// SelectDefaultVersion returns the version of job, which has none and replaces previous.
+//
+// The publisher stores it in the definition, so that every realm and release reads the same one. An earlier release
+// stored none, and used only the code's hash. That version stays for as long as the logic does.
+func SelectDefaultVersion(job api.Job, previous api.JobInfo) api.JobVersion {
+	hash := hashLogic(job)
+	if previous.CodeVersion == abbreviateHash(previous.CodeHash) && hashLogic(previous.Job) == hash {
+		return api.JobVersion(previous.CodeVersion)
+	}
+	return api.JobVersion(abbreviateHash(hash))
+}
+
+// hashLogic covers the keys that a run's process depends on. Any change of the result makes every instance stale.
+func hashLogic(job api.Job) string {
+	digest := sha256.Sum256(Encode(struct {
+		Partition      string            `json:"partition"`
+		Command        []string          `json:"command"`
+		Env            map[string]string `json:"env,omitempty"`
+		Inputs         []string          `json:"inputs,omitempty"`
+		OptionalInputs []string          `json:"optional_inputs,omitempty"`
+		CodeHash       string            `json:"code_hash,omitempty"`
+	}{
+		job.Partition, job.Command, job.Env,
+		slices.Sorted(slices.Values(job.Inputs)), slices.Sorted(slices.Values(job.OptionalInputs)), job.CodeHash,
+	}))
+	return hex.EncodeToString(digest[:])
 }
 
 // AddCode adds the whole stream of a job's archive.
@@ -55,9 +94,9 @@ func (r Reader) ReadCode(job *api.JobInfo) ([]byte, error) {
 	return archive.Bytes(), err
 }
 
-// NeedsWorkerV2 reports whether only a worker of format version 2 executes job correctly.
-func NeedsWorkerV2(job *api.JobInfo) bool {
-	return job.CodeVersion != "" || len(job.OptionalInputs) > 0
+// MatchesVersion reports whether an instance with codeVersion has the job's logic. A job without a version matches all.
+func (j *Job) MatchesVersion(codeVersion string) bool {
+	return j.Info.CodeVersion == "" || j.Info.CodeVersion == codeVersion
 }
 
 // DescribeOtherVersion returns why an instance with builtVersion is stale.

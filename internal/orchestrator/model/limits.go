@@ -2,6 +2,7 @@ package model
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/orchestrator/jobspec"
@@ -43,14 +44,15 @@ func (s *State) CountOpen(kind Kind) int {
 	return len(s.Wants)
 }
 
-// CountOutgoingTaints returns the count of taints that owner has yet to apply. MaxOpenTaints bounds it too.
-func (s *State) CountOutgoingTaints(owner string) (count int) {
+// CountOutgoingTaints returns, by owner, the count of taints that it has yet to apply. MaxOpenTaints bounds each.
+func (s *State) CountOutgoingTaints() map[string]int {
+	counts := make(map[string]int)
 	for _, taint := range s.OutgoingTaints {
-		if partition.Realm(taint.Partition) == owner {
-			count++
+		if !strings.HasPrefix(taint.ID, ConfirmationIDPrefix) {
+			counts[partition.Realm(taint.Partition)]++
 		}
 	}
-	return count
+	return counts
 }
 
 // CheckOpenCount returns api.CodeOverloaded if realm, with openCount open requests of kind, accepts no further one.
@@ -72,7 +74,7 @@ func ValidateReason(reason string) error {
 // isWithinLimits checks the fields that a taint step copies into its events, which must not exceed
 // api.MaxEventBytes. It is true for the success of every scheduled run, but a worker can append any record.
 func (r PartitionRecord) isWithinLimits() bool {
-	return max(len(r.RunID), len(r.Job), len(r.CodeVersion)) <= api.MaxStreamBytes && len(r.DiscoveredInputs) <= api.MaxRunInputs &&
+	return max(len(r.RunID), len(r.Job), len(r.CodeVersion)) <= api.MaxStreamBytes && len(r.DiscoveredInputs) <= api.MaxDiscoveredInputs &&
 		!slices.ContainsFunc(r.DiscoveredInputs, func(name string) bool { return partition.Validate(name) != nil })
 }
 

@@ -14,7 +14,7 @@ const maxLostOutputRuns = 3
 func (r Reader) ReadOutputWorkers(realm string, inputs []Input) (map[string]string, error) {
 	workers := make(map[string]string)
 	for _, input := range inputs {
-		if input.Output == nil || input.Output.SizeBytes <= api.MaxOutputBytes || partition.Realm(input.Partition) != realm {
+		if input.Output == nil || input.Output.SizeBytes <= api.MaxOutputBytes || input.Output.IsChunked() || partition.Realm(input.Partition) != realm {
 			continue
 		}
 		producer, err := r.ReadScheduledRun(realm, input.RunID)
@@ -28,17 +28,18 @@ func (r Reader) ReadOutputWorkers(realm string, inputs []Input) (map[string]stri
 
 // recordLostOutputs sets target.LostInputs, and reports whether the failure of run has one.
 //
-// An output above api.MaxOutputBytes is a file. It is lost if the worker that wrote it lacks it, or if that worker is
+// A local output is lost if its realm lacks a chunk. One in an output directory is lost if the worker that wrote it lacks it, or if that worker is
 // gone and another lacks it. Otherwise the two workers may not share their directory, which no rebuild would repair.
 func (s *State) recordLostOutputs(target *Target, run *Run, outcome RunOutcome) (found bool) {
 	target.LostInputs = nil
-	if len(outcome.AbsentInputs) == 0 || target.LostOutputRunCount >= maxLostOutputRuns {
+	if len(outcome.AbsentInputs)+len(outcome.LostInputs) == 0 || target.LostOutputRunCount >= maxLostOutputRuns {
 		return false
 	}
 	for _, input := range run.Inputs {
 		name, isLocalFile := run.OutputWorkers[input.Partition]
 		producer := s.Workers[name]
-		if isLocalFile && slices.Contains(outcome.AbsentInputs, input.Partition) && (name == run.Worker || producer == nil || producer.State != api.WorkerReady) {
+		lacksChunk := partition.Realm(input.Partition) == s.Realm && slices.Contains(outcome.LostInputs, input.Partition)
+		if lacksChunk || isLocalFile && slices.Contains(outcome.AbsentInputs, input.Partition) && (name == run.Worker || producer == nil || producer.State != api.WorkerReady) {
 			target.LostInputs = append(target.LostInputs, input.Instance)
 		}
 	}

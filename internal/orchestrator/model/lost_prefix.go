@@ -13,7 +13,10 @@ import (
 // Builds continue with the later events: such a partition counts as a missing input, and such a request as not delivered.
 
 // IsLost reports whether a Reader's error says that the read needs the lost prefix of a mirror.
-func IsLost(err error) bool { return api.CodeOf(err) == api.CodeUnavailable && event.IsLost(err) }
+func IsLost(err error) bool {
+	code := api.CodeOf(err)
+	return code == api.CodeEventsLost || code == api.CodeUnavailable && event.IsLost(err)
+}
 
 // IgnoreLost returns err unless IsLost is true for it.
 func IgnoreLost(err error) error {
@@ -51,11 +54,12 @@ func (r Reader) FindLostInstanceReport(realm, name string) (api.Position, error)
 	return last.Position, IgnoreLost(err)
 }
 
-// maxSearchedImports bounds the events of an inbox that HasImported reads.
+// maxSearchedImports bounds the events of an inbox that AwaitsImport reads.
 const maxSearchedImports = 64
 
-// HasImported reports whether the readable end of its owner's inbox shows that it has imported a message of the origin that follows request.
-func (r Reader) HasImported(request Request) (bool, error) {
+// AwaitsImport reports whether the readable end of its owner's inbox shows that the last message which the owner
+// has imported from the origin precedes request.
+func (r Reader) AwaitsImport(request Request) (bool, error) {
 	owner := partition.Realm(request.Partitions)
 	for version, count := api.StreamEnd, 0; version >= 0 && count < maxSearchedImports; count++ {
 		last, _, err := r.ReadEvent(InboxStream(owner), version)
@@ -66,7 +70,7 @@ func (r Reader) HasImported(request Request) (bool, error) {
 		}
 		// Two requests can have the same commit time, for example after a step back of the clock.
 		if imported, _ := Decode[StreamImported](last); imported.Stream == KindOutbox.Stream(request.Origin, owner) {
-			return imported.Time.After(request.Time), nil
+			return imported.Time.Before(request.Time), nil
 		}
 		version = last.Version - 1
 	}

@@ -52,7 +52,8 @@ func (r Reader) SkipOutdatedPartitions(imports map[string]ImportCursor, topology
 			isBehind, err = r.isMirrorBehind(imported, topology.Statuses[origin])
 		}
 		if isBehind {
-			err = api.Errorf(api.CodePermissionDenied, "the mirror of realm %q has not reached version %d of stream %q", origin, imported.Version, imported.Stream)
+			err = mirrorBehindError{api.Errorf(api.CodePermissionDenied,
+				"the mirror of realm %q has not reached version %d of stream %q", origin, imported.Version, imported.Stream)}
 		}
 		if err != nil {
 			return api.StreamPage{}, err
@@ -60,6 +61,11 @@ func (r Reader) SkipOutdatedPartitions(imports map[string]ImportCursor, topology
 		return r(request)
 	}
 }
+
+// mirrorBehindError is the error of SkipOutdatedPartitions.
+type mirrorBehindError struct{ error }
+
+func (e mirrorBehindError) Unwrap() error { return e.error }
 
 // isMirrorBehind reports whether the mirror lacks the event of imported, and does not show that its origin has lost that event.
 func (r Reader) isMirrorBehind(imported ImportCursor, mirror api.MirrorStatus) (bool, error) {
@@ -71,7 +77,11 @@ func (r Reader) isMirrorBehind(imported ImportCursor, mirror api.MirrorStatus) (
 	if history == nil || history.History == imported.History {
 		return err == nil, err
 	}
-	// The history is a later one if it starts after the event, or if it is the origin's last: a restore can move commit times back.
+	if imported.HistoryCount > 0 && int64(history.Version)+1 > imported.HistoryCount {
+		// A mirror that has yet to reach the imported history does not have more restores than that.
+		return false, nil
+	}
+	// Otherwise the history is a later one if it starts after the event, or if it is the origin's last: a restore can move commit times back.
 	isComplete := mirror.LastContact != nil && mirror.Position >= mirror.SourcePosition
 	return history.Time.Before(imported.Time) && !isComplete, nil
 }

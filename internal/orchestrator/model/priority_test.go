@@ -21,6 +21,7 @@ func TestOnlyAppendsOfTheSchedulerAndOfLeasesHaveControlPriority(t *testing.T) {
 		{[]string{model.KindWant.Stream("site", "1"), model.EpochStream("site")}, true},
 		{[]string{model.KindWant.Stream("site", "1")}, false},
 		{[]string{run, model.KindOutput.Stream("site", "1")}, false},
+		{[]string{run, model.KindCopy.Stream("site", "1/1")}, false},
 		{[]string{model.KindLog.Stream("site", "1"), run}, false},
 		{[]string{run, "site/sensor/1"}, false},
 		{[]string{"site/app/build/run/1"}, false},

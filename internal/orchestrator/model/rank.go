@@ -71,7 +71,7 @@ func (w *Want) ComputeRank(jobPriority int) *Rank {
 		return w.InheritedRank
 	}
 	return &Rank{
-		Background: w.BackfillID != "" || w.Source == SourceTaint, Priority: w.Priority + jobPriority,
+		Background: w.BackfillID != "" || w.IsRebuild(), Priority: w.Priority + jobPriority,
 		RootTime: w.CreatedAt, RootRealm: partition.Realm(w.Partition), RootPosition: w.Position,
 	}
 }

@@ -16,6 +16,13 @@ type Reader func(request api.ReadStreamRequest) (api.StreamPage, error)
 // IsNotExported reports whether a Reader's error says that another realm has not exported the stream to this one.
 func IsNotExported(err error) bool { return api.CodeOf(err) == api.CodePermissionDenied }
 
+// IsUnreadable reports whether err says that this realm has no copy of a stream: its name
+// is invalid, its realm is not mirrored, that realm does not export it, or its events are lost.
+func IsUnreadable(err error) bool {
+	code := api.CodeOf(err)
+	return code == api.CodeInvalidArgument || code == api.CodeUnknownRealm || IsNotExported(err) || IsLost(err)
+}
+
 // ReadPage is a stale read that returns an empty page for a stream that does not exist.
 func (r Reader) ReadPage(request api.ReadStreamRequest) (api.StreamPage, error) {
 	request.Stale = true
@@ -105,16 +112,18 @@ func findLatest[T any](reader Reader, stream string, from api.Version, acceptsTy
 	return data, api.Event{}, last, err
 }
 
-// ReadJobs returns the well-formed definitions that a catalog of realm lists, in name order.
-func (r Reader) ReadJobs(realm string, catalog CatalogPublished) ([]*Job, error) {
-	var jobs []*Job
-	for _, name := range slices.Sorted(maps.Keys(catalog.Jobs)) {
-		event, _, err := r.ReadEvent(KindJob.Stream(realm, name), catalog.Jobs[name])
-		if err != nil && api.CodeOf(err) != api.CodeInvalidArgument {
-			return nil, err
-		}
-		if job, err := DecodeJob(event); err == nil && IsJobDefinition(event.Type) {
-			jobs = append(jobs, job)
+// ReadJobs returns the well-formed definitions that a catalog of realm lists: the canaries and then the main ones, each in name order.
+func (r Reader) ReadJobs(realm string, catalog CatalogPublished) (JobSet, error) {
+	var jobs JobSet
+	for _, versions := range []map[string]api.Version{catalog.Canaries, catalog.Jobs} {
+		for _, name := range slices.Sorted(maps.Keys(versions)) {
+			event, _, err := r.ReadEvent(KindJob.Stream(realm, name), versions[name])
+			if err != nil && api.CodeOf(err) != api.CodeInvalidArgument {
+				return nil, err
+			}
+			if job, err := DecodeJob(event); err == nil && event.Type != TypeJobImported {
+				jobs = append(jobs, job)
+			}
 		}
 	}
 	return jobs, nil
@@ -160,15 +169,6 @@ func (r Reader) ReadScheduledRun(realm, id string) (RunScheduled, error) {
 		err = nil
 	}
 	return scheduled, IgnoreDeleted(err)
-}
-
-// ReadImportPosition returns the position at which owner has imported the want of origin, or 0.
-func (r Reader) ReadImportPosition(owner, origin string, want EarlyWant) (api.Position, error) {
-	first, _, err := r.ReadEvent(KindWant.Stream(owner, ImportedID(origin, want.ID)), 0)
-	if IsUnreadable(err) {
-		return 0, nil
-	}
-	return first.Position, IgnoreDeleted(err)
 }
 
 // PartitionHead is the current record of a partition.

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/orchestrator/partition"
 )
 
@@ -73,4 +74,15 @@ func (r Reader) LocateRequest(request Request) (Location, error) {
 			return location, nil
 		}
 	}
+}
+
+// FindBacklogEnd returns the realm from which want or its backfill was imported, and the BacklogEnd of that request.
+// For a local request, backlogEnd is 0.
+func (s *State) FindBacklogEnd(want *Want) (origin string, backlogEnd api.Position) {
+	id, backlogEnd := want.ID, want.BacklogEnd
+	if backfill := s.Backfills[want.BackfillID]; backfill != nil {
+		id, backlogEnd = backfill.ID, backfill.BacklogEnd
+	}
+	origin, _, _ = SplitImportedID(id)
+	return origin, backlogEnd
 }

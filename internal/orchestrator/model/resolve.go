@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/kolvana/realmlog/api"
@@ -24,7 +25,8 @@ type Resolution struct {
 	// Required has the inputs that are not optional, in name order.
 	Required []string
 	// Failure says why the partition cannot be built.
-	Failure string
+	Failure     string
+	FailureKind FailureKind
 }
 
 // DescribeMissingJob returns the message for a partition that no job matches.
@@ -35,25 +37,32 @@ func DescribeMissingJob(name string) string {
 // CheckUniqueMatch refuses a partition for which the variables of the job's pattern have no unique values.
 func (j *Job) CheckUniqueMatch(name string) error {
 	_, path := api.SplitStream(name)
-	if err := j.Spec.Pattern.CheckUniqueMatch(path); err != nil {
+	if err := j.Spec.CheckPath(path); err != nil {
 		return api.Errorf(api.CodeInvalidArgument, "job %q: %v", j.Info.Name, err)
 	}
 	return nil
 }
 
-// HeadReader is Reader.ReadPartition, or a cache of it.
+// HeadReader is Reader.ReadPartition, or returns the record of the instance that a run can use in place of the head.
 type HeadReader func(name string) (PartitionHead, error)
 
 // Resolve reads the heads of a partition of the jobs' realm, of its declared
 // inputs and of discoveredInputs. The declared inputs take their time zones from definedJobs, and their realms from matchRealms.
 func (jobs JobSet) Resolve(readHead HeadReader, name string, discoveredInputs []string, definedJobs JobSet, matchRealms func(pattern string) ([]string, error)) (resolution Resolution, err error) {
-	resolution.Head, err = readHead(name)
-	if err != nil || resolution.Head.State == api.PartitionBuilt {
-		return resolution, err
+	head, err := readHead(name)
+	if err != nil || head.State == api.PartitionBuilt {
+		return Resolution{Head: head}, err
 	}
+	return jobs.ResolveRun(readHead, name, head, discoveredInputs, definedJobs, matchRealms)
+}
+
+// ResolveRun is Resolve for a run of the partition name, which has head and may be built.
+func (jobs JobSet) ResolveRun(readHead HeadReader, name string, head PartitionHead, discoveredInputs []string, definedJobs JobSet, matchRealms func(pattern string) ([]string, error)) (resolution Resolution, err error) {
+	resolution.Head = head
 	resolution.Job, resolution.Parameters = jobs.FindJob(name)
 	if resolution.Job == nil {
 		resolution.Failure = DescribeMissingJob(name)
+		resolution.FailureKind = FailureNoJob
 		return resolution, nil
 	}
 	if err := resolution.Job.CheckUniqueMatch(name); err != nil {
@@ -65,16 +74,20 @@ func (jobs JobSet) Resolve(readHead HeadReader, name string, discoveredInputs []
 		return resolution, nil
 	}
 	err = resolution.resolveInputs(readHead, discoveredInputs, jobspec.InputScope{
-		Realm: partition.Realm(name), Values: resolution.Parameters, FindZone: definedJobs.FindZone, MatchRealms: matchRealms,
+		Job: resolution.Job.Spec, Realm: partition.Realm(name), Values: resolution.Parameters, FindZone: definedJobs.FindZone, MatchRealms: matchRealms,
 	})
 	if code := api.CodeOf(err); code == api.CodeInvalidArgument || code == api.CodeUnknownRealm {
 		resolution.Failure = FormatMessage("inputs of %s: %s", name, api.AsError(err, code).Message)
+		resolution.FailureKind = FailureUnresolvedInputs
 		return resolution, nil
 	}
 	return resolution, err
 }
 
 func (r *Resolution) resolveInputs(readHead HeadReader, discoveredInputs []string, scope jobspec.InputScope) error {
+	if len(discoveredInputs) > api.MaxDiscoveredInputs {
+		return api.Errorf(api.CodeInvalidArgument, "there are %d that its runs have reported; the limit is %d", len(discoveredInputs), api.MaxDiscoveredInputs)
+	}
 	required, err := scope.ExpandInputs(r.Job.Info.Inputs)
 	if err != nil {
 		return err
@@ -84,7 +97,11 @@ func (r *Resolution) resolveInputs(readHead HeadReader, discoveredInputs []strin
 		return err
 	}
 	r.Required = mergeNames(required, discoveredInputs)
-	err = r.readInputs(readHead, mergeNames(r.Required, optional))
+	names := r.Required
+	if len(optional) > 0 {
+		names = mergeNames(names, optional)
+	}
+	err = r.readInputs(readHead, names)
 	for _, input := range r.Missing {
 		if _, isRequired := slices.BinarySearch(r.Required, input); !isRequired {
 			r.MissingOptional = append(r.MissingOptional, input)
@@ -99,10 +116,12 @@ func (r *Resolution) ExcludeInputs(names []string) {
 	r.Missing, r.MissingOptional = mergeNames(r.Missing, names), mergeNames(r.MissingOptional, names)
 }
 
-func (r *Resolution) readInputs(readHead HeadReader, inputs []string) error {
+// readInputs continues after a pending read, so that the reads of all inputs start at once.
+func (r *Resolution) readInputs(readHead HeadReader, inputs []string) (pendingErr error) {
 	if len(inputs) > api.MaxRunInputs {
 		return api.Errorf(api.CodeInvalidArgument, "there are %d; the limit is %d", len(inputs), api.MaxRunInputs)
 	}
+	r.Inputs = slices.Grow(r.Inputs, len(inputs))
 	for _, input := range inputs {
 		if err := partition.Validate(input); err != nil {
 			return err
@@ -114,8 +133,10 @@ func (r *Resolution) readInputs(readHead HeadReader, inputs []string) error {
 		case IsNotExported(err):
 			// A want makes the owner export it, or build it.
 			r.Missing = append(r.Missing, input)
+		case IsPending(err):
+			pendingErr = err
 		case err != nil:
-			return err
+			return cmp.Or(pendingErr, err)
 		case head.State == api.PartitionBuilt:
 			r.Inputs = append(r.Inputs, Input{
 				Instance: api.Instance{Partition: input, RunID: head.RunID}, Version: head.Version, Output: head.Output, CodeVersion: head.CodeVersion, job: head.Job,
@@ -124,5 +145,5 @@ func (r *Resolution) readInputs(readHead HeadReader, inputs []string) error {
 			r.Missing = append(r.Missing, input)
 		}
 	}
-	return nil
+	return pendingErr
 }

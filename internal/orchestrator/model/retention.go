@@ -1,19 +1,19 @@
 package model
 
 import (
-	"math"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/retention"
 )
 
 // Results of Retention.CountKeptEvents.
 const (
 	// KeepAll keeps a whole stream.
-	KeepAll api.Version = math.MaxInt64
+	KeepAll = retention.KeepAll
 	// keepRecent suits a stream that is followed, or read from its end.
 	keepRecent api.Version = 1024
 	// keepEnds keeps the first and the last event.
@@ -78,8 +78,7 @@ func splitTick(stream string) (anchor, series string, number uint64) {
 
 // Retention selects what builds need from the prefix of their realm's log that is about to be deleted.
 type Retention struct {
-	// ReadHead reports whether that prefix seals stream, and whether it has later events.
-	ReadHead func(stream string) (isSealed, hasLaterEvents bool, _ error)
+	retention.Deletion
 	// Fold has all build events of the prefix, and of the append in which it ends.
 	Fold Checkpoint
 }
@@ -118,12 +117,26 @@ func (r *Retention) CountKeptEvents(stream string) (api.Version, error) {
 			return KeepAll, err
 		}
 		return r.keepUntilSealed(KindRun.Stream(realm, name), 0)
+	case KindCopy:
+		return r.countKeptChunks(stream)
 	case KindRun, KindLog:
 		return r.keepUntilSealed(KindRun.Stream(realm, name), 0)
 	case KindQueue, KindSchedule:
 		return keepRecent, nil
 	}
 	return keepEnds, nil
+}
+
+// countKeptChunks keeps one copy of an output while runs read it, or while the end of that copy follows the prefix.
+func (r *Retention) countKeptChunks(stream string) (api.Version, error) {
+	_, name := SplitStream(stream)
+	runID, chunkCount := splitCopyName(name)
+	for _, evidence := range []string{KindConsumer.Stream(r.Realm, runID), stream} {
+		if _, hasLaterEvents, err := r.ReadHead(evidence); hasLaterEvents || err != nil {
+			return chunkCount, err
+		}
+	}
+	return 0, nil
 }
 
 func (r *Retention) keepUntilSealed(stream string, laterCount api.Version) (api.Version, error) {

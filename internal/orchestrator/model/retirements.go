@@ -1,56 +1,80 @@
 package model
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/orchestrator/jobspec"
-	"github.com/kolvana/realmlog/internal/orchestrator/partition"
 )
 
 // TypeRetirementsListed needs format version 2, whose earlier releases skip it.
 const TypeRetirementsListed = "RetirementsListed"
 
-// maxRetirementSearchEvents bounds the declarations that FindRetirementPosition reads.
-const maxRetirementSearchEvents = 64
+// Retirements has, by realm, the position after which runs may have lacked its partitions because it was retired.
+type Retirements map[string]api.Position
 
 // RetirementsListed is the data of NameRetirementStream.
 type RetirementsListed struct {
-	// Positions has, by realm, the position after which runs may have lacked its partitions because it was retired.
-	// A realm is removed once its retirement is undone and each such instance has its PartitionStale.
-	Positions map[string]api.Position `json:"positions"`
+	Positions Retirements `json:"positions"`
 }
 
 // NameRetirementStream returns the stream of the RetirementsListed events of realm. Only the last one applies.
 func NameRetirementStream(realm string) string { return KindScheduler.Stream(realm, "retirements") }
 
+// ReadRetirements returns those that realm has recorded.
+func (r Reader) ReadRetirements(realm string) (Retirements, error) {
+	listed, _, err := ReadLatest[RetirementsListed](r, NameRetirementStream(realm), TypeRetirementsListed)
+	return listed.Positions, IgnoreLost(err)
+}
+
 // FindRetirementPosition returns the position since which the realm local has declared origin as retired, and at most latest.
 func (r Reader) FindRetirementPosition(local, origin string, latest api.Position) (api.Position, error) {
-	for version, count := api.StreamEnd, 0; version >= 0 && count < maxRetirementSearchEvents; count++ {
+	for version := api.StreamEnd; version >= 0; {
 		event, _, err := r.ReadEvent(RelayedStream(local), version)
 		if declared, _ := Decode[MirrorsDeclared](event); !slices.Contains(declared.Retired, origin) {
 			return latest, IgnoreLost(IgnoreDeleted(err))
 		}
-		version, latest = event.Version-1, min(latest, event.Position)
+		version = event.Version - 1
+		latest = min(latest, event.Position)
 	}
 	return latest, nil
 }
 
-// FindUnmatchedInput returns a partition of one of realms that the declared inputs of the run name in scope,
-// but that the run has neither read nor omitted. It returns "" if there is none.
-func (r *RunScheduled) FindUnmatchedInput(scope jobspec.InputScope, realms []string) string {
-	isRecorded := make(map[string]bool, len(r.Inputs)+len(r.OmittedInputs))
-	for _, input := range r.Inputs {
+// SelectUndone returns the retirements of the realms that are mirrored and not retired now.
+func (r Retirements) SelectUndone(topology Topology) Retirements {
+	undone := maps.Clone(r)
+	maps.DeleteFunc(undone, func(realm string, _ api.Position) bool {
+		mirror, isMirrored := topology.Statuses[realm]
+		return !isMirrored || mirror.Retired
+	})
+	return undone
+}
+
+// findLackedInput returns an input that job declares for the partition name in a realm which was retired
+// before the record built, and that the run has neither read nor omitted. It returns "" if there is none.
+func (r Retirements) findLackedInput(name string, built PartitionHead, job *Job, values map[string]string, definedJobs JobSet) string {
+	// An instance from before a retirement lacks that realm only if it was not mirrored yet.
+	realms := slices.DeleteFunc(slices.Sorted(maps.Keys(r)), func(realm string) bool { return built.Position <= r[realm] })
+	if len(realms) == 0 {
+		return ""
+	}
+	isRecorded := make(map[string]bool, len(built.Inputs)+len(built.OmittedInputs))
+	for _, input := range built.Inputs {
 		isRecorded[input.Partition] = true
 	}
-	for _, name := range r.OmittedInputs {
-		isRecorded[name] = true
+	for _, omitted := range built.OmittedInputs {
+		isRecorded[omitted] = true
 	}
-	for _, template := range slices.Concat(r.Job.Inputs, r.Job.OptionalInputs) {
+	local, _ := api.SplitStream(name)
+	scope := jobspec.InputScope{Job: job.Spec, Realm: local, Values: values, FindZone: definedJobs.FindZone, MatchRealms: func(pattern string) ([]string, error) {
+		return selectMatchingRealms(local, realms, pattern), nil
+	}}
+	for _, template := range slices.Concat(job.Info.Inputs, job.Info.OptionalInputs) {
 		names, _ := scope.ExpandInputs([]string{template}) // An invalid template would also fail the rebuild.
-		for _, name := range names {
-			if !isRecorded[name] && slices.Contains(realms, partition.Realm(name)) {
-				return name
+		for _, input := range names {
+			if owner, _ := api.SplitStream(input); !isRecorded[input] && slices.Contains(realms, owner) {
+				return input
 			}
 		}
 	}

@@ -12,7 +12,6 @@ import (
 const MaxStalePartitions = MaxOpenWants / 2
 
 // PartitionStale says that the run RunID has built, or is building, an instance that is to be replaced.
-// It has its own stream, because an event in the partition's would cancel the runs that read the instance.
 type PartitionStale struct {
 	RunID  string `json:"run_id"`
 	Reason string `json:"reason"`
@@ -20,7 +19,7 @@ type PartitionStale struct {
 	Immediate bool `json:"immediate,omitempty"`
 }
 
-// Stale is a PartitionStale whose rebuild has not been requested.
+// Stale is a PartitionStale whose rebuild has not been requested. It has no RunID if a rebuild was canceled.
 type Stale struct {
 	PartitionStale
 	Since time.Time
@@ -28,16 +27,22 @@ type Stale struct {
 
 // NeedsCurrentInstance reports whether a client or another realm acts on the want's outcome. Any
 // other want may use a stale instance, because the rebuild of that instance replaces its consumers.
-func (w *Want) NeedsCurrentInstance() bool { return w.Source == SourceUser || w.Source == SourceRemote }
-
-// NeedsStaleCheck reports whether a want of target may have to wait for the rebuild of a stale instance.
-func (s *State) NeedsStaleCheck(target *Target) bool {
-	return len(s.Stale)+len(s.SourcePositions) > 0 && slices.ContainsFunc(target.Wants, (*Want).NeedsCurrentInstance)
+func (w *Want) NeedsCurrentInstance() bool {
+	return w.Source == SourceUser || w.Source == SourceRemote || w.NeedsCurrent
 }
 
-// SourcesScanned has, by literal stream prefix, the position up to which every late event has caused its PartitionStale.
+// IsRebuild reports whether the scheduler has created the want for a partition that is invalid or stale.
+func (w *Want) IsRebuild() bool { return w.Source == SourceTaint || w.Source == SourceStale }
+
+// IsRepetition reports whether the scheduler has created the want to repeat an earlier run or want.
+func (w *Want) IsRepetition() bool { return w.IsRebuild() || w.Source == SourceResume }
+
+// SourcesScanned has, by literal stream prefix, the position up to which every late event in the merged order has caused its PartitionStale.
 type SourcesScanned struct {
 	Positions map[string]api.Position `json:"positions"`
+	Findings  SourceFindings          `json:"findings,omitzero"`
+	// Gaps are those of State.SourceGaps whose late events have caused their PartitionStale.
+	Gaps []SourceGap `json:"gaps,omitempty"`
 }
 
 // InstancesScanned says that each instance of another code version than that of a definition has its PartitionStale.
@@ -52,16 +57,30 @@ func StaleStream(partition string) string { return KindStale.Stream(api.SplitStr
 // ScanStream returns the stream of the SourcesScanned and InstancesScanned events of realm.
 func ScanStream(realm string) string { return KindScheduler.Stream(realm, "scans") }
 
-// ReadStaleReason returns why instance is marked as stale, or "".
-func (r Reader) ReadStaleReason(instance api.Instance) (string, error) {
-	last, _, err := r.ReadEvent(StaleStream(instance.Partition), api.StreamEnd)
-	if err != nil && !IsUnreadable(err) {
-		return "", err
+// ReadStaleMark returns the last PartitionStale of the partition name, or the zero value.
+func (r Reader) ReadStaleMark(name string) (PartitionStale, error) {
+	mark, _, err := r.readStaleMark(name)
+	return mark, err
+}
+
+func (r Reader) readStaleMark(name string) (mark PartitionStale, isHidden bool, _ error) {
+	last, found, err := r.ReadEvent(StaleStream(name), api.StreamEnd)
+	if !found && !IsUnreadable(err) {
+		return mark, false, err
 	}
-	if stale, err := Decode[PartitionStale](last); err == nil && stale.RunID == instance.RunID {
-		return stale.Reason, nil
+	mark, _ = Decode[PartitionStale](last) // A missing or malformed event marks no run.
+	return mark, IsNotExported(err), nil
+}
+
+// recordReplacement is called after the success of run.
+func (s *State) recordReplacement(run *Run) {
+	if run.Replaces == nil {
+		return
 	}
-	return "", nil
+	s.Replaced = append(s.Replaced, run.Replaces.Instance)
+	if stale := s.Stale[run.Partition]; stale != nil && stale.RunID != run.ID {
+		delete(s.Stale, run.Partition)
+	}
 }
 
 func (s *State) applyStaleEvent(partition string, event api.Event) error {
@@ -70,10 +89,8 @@ func (s *State) applyStaleEvent(partition string, event api.Event) error {
 		return nil
 	}
 	return applyData(event, TypePartitionStale, func(stale PartitionStale) {
+		s.LastStalePosition = event.Position
 		s.Stale[partition] = &Stale{PartitionStale: stale, Since: event.Time}
-		if watch := s.InputWatches[partition]; watch != nil && watch.RunID == stale.RunID {
-			delete(s.InputWatches, partition)
-		}
 	})
 }
 
@@ -86,6 +103,9 @@ func (s *State) applyScanEvent(event api.Event) error {
 		})
 	}
 	return applyData(event, TypeSourcesScanned, func(scanned SourcesScanned) {
+		s.SourceFindings.InvalidTimes = scanned.Findings.InvalidTimes
+		s.SourceFindings.AbandonedRanges = append(s.SourceFindings.AbandonedRanges, scanned.Findings.AbandonedRanges...)
+		s.SourceGaps = slices.DeleteFunc(s.SourceGaps, func(gap SourceGap) bool { return slices.Contains(scanned.Gaps, gap) })
 		for prefix, position := range s.SourcePositions {
 			s.SourcePositions[prefix] = max(position, min(scanned.Positions[prefix], event.Position))
 		}
@@ -106,5 +126,12 @@ func (s *State) updateScans(key string) {
 		for _, source := range job.Spec.Sources {
 			s.SourcePositions[source.LiteralPrefix()] = cmp.Or(previous[source.LiteralPrefix()], s.Position)
 		}
+	}
+}
+
+// requeueRebuild keeps the obligation to rebuild the partition name after a cancel.
+func (s *State) requeueRebuild(name string) {
+	if s.Stale[name] == nil {
+		s.Stale[name] = &Stale{Since: s.Timeline.LastCommitTime}
 	}
 }

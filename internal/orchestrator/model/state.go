@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/orchestrator/jobspec"
 	"github.com/kolvana/realmlog/internal/orchestrator/partition"
 )
@@ -37,6 +36,8 @@ type State struct {
 	Workers   map[string]*Worker
 	Taints    map[string]*Taint
 	Backfills map[string]*Backfill
+	// Canaries has the canary of each published job that has one, by name. The realm itself never runs one.
+	Canaries map[string]*Job `json:",omitempty"`
 	// RevokedRuns have ended, but their jobs may still have processes. See revoked_runs.go.
 	RevokedRuns map[string]*Run
 	// Timeline has the steps of the realm clock.
@@ -47,7 +48,7 @@ type State struct {
 	RetiredOrigins []string `json:",omitempty"`
 	// OutgoingTaints name other realms' partitions. One is removed once its owner has applied it and the invalidations are imported.
 	OutgoingTaints map[string]*Taint
-	// LastTaintPosition is that of the last TaintCreated event.
+	// LastTaintPosition is read only by format version 2, which can load this State from a checkpoint.
 	LastTaintPosition api.Position
 	// HasRemoteInputs is true once a run has had an input of another realm.
 	HasRemoteInputs bool
@@ -55,11 +56,17 @@ type State struct {
 	EndsSinceListing int
 	// InputFailures is keyed by the input's partition.
 	InputFailures map[string]InputFailure
-	// Stale and InputWatches are keyed by partition.
-	Stale        map[string]*Stale
-	InputWatches map[string]*InputWatch
+	// Stale and Resumptions are keyed by partition.
+	Stale       map[string]*Stale
+	Resumptions map[string]*Resumption `json:"InputWatches"`
+	// LastStalePosition is that of the last PartitionStale event.
+	LastStalePosition api.Position
+	// Replaced has the instances with a successor that no taint with CauseReplaced has announced yet, oldest first.
+	Replaced []api.Instance `json:",omitempty"`
 	// SourcePositions is as in SourcesScanned, for the active jobs.
 	SourcePositions map[string]api.Position
+	SourceFindings  SourceFindings `json:",omitzero"`
+	SourceGaps      []SourceGap    `json:",omitempty"`
 	// UnscannedJobs has the keys of the jobs whose rebuild is requested and has no InstancesScanned event yet.
 	UnscannedJobs map[string]bool
 
@@ -69,6 +76,11 @@ type State struct {
 	inputWants map[string][]*Want
 	loads      map[Key]Load
 	observe    func(Key)
+	// inputAnswers is keyed by partition. A State that lacks one only requests that input again.
+	inputAnswers map[string]InputAnswer
+	// confirmations and the open confirmationWants are keyed by partition. A State that lacks a Confirmation only requests it again.
+	confirmations     map[string]Confirmation
+	confirmationWants map[string]*Want
 	// requesterCounts is keyed by KindWant or KindBackfill, and by another realm.
 	requesterCounts map[Key]int
 	// revokedByPartition indexes RevokedRuns.
@@ -155,10 +167,8 @@ type Target struct {
 	// LostInputs are those of the last failed run whose outputs are lost. LostOutputRunCount counts such runs, which use no attempt.
 	LostInputs         []api.Instance `json:",omitempty"`
 	LostOutputRunCount int            `json:",omitempty"`
-	// HasTaintedRun is true once a taint has canceled one of its runs.
-	HasTaintedRun bool `json:",omitempty"`
-	// AwaitsCurrentInputs is true once its last attempt has failed with RunScheduled.HasOutdatedInputs.
-	AwaitsCurrentInputs bool `json:",omitempty"`
+	// IsSealed is true once an application has sealed the partition's stream.
+	IsSealed bool `json:",omitempty"`
 	// LastRunEnd is the position at which its last run ended.
 	LastRunEnd api.Position
 }
@@ -203,17 +213,17 @@ type Worker struct {
 	PublishedQuarantine string
 }
 
-// Accepts reports whether the worker is given runs of job. One of format version 1 would ignore its code and record no version.
+// Accepts reports whether the worker is given runs of job.
 func (w *Worker) Accepts(job *Job) bool {
-	return w.State == api.WorkerReady && !w.Draining && (w.FormatVersion >= format.V2 || !NeedsWorkerV2(&job.Info)) &&
+	return w.State == api.WorkerReady && !w.Draining &&
 		!slices.ContainsFunc(job.Info.Labels, func(label string) bool { return !slices.Contains(w.Labels, label) })
 }
 
 // Taint is a taint that has not been fully applied.
 //
-// The cascade is a breadth-first search in bounded steps. An instance's
-// consumers are read only after its own taint has committed; from then on no
-// run can add one, because success is conditional on the versions of inputs.
+// While it is open, it is one of the Facts. Applying it records the Evaluator's result in the partition streams,
+// for the realms that cannot read the lineage, and requests the rebuilds. That is a breadth-first search in bounded
+// steps. The step that taints an instance also cancels its readers, so no run adds a consumer afterwards.
 type Taint struct {
 	Header
 	TaintCreated
@@ -223,6 +233,9 @@ type Taint struct {
 	// and NextConsumer is the next version of the first one's consumer stream.
 	Frontier     []api.Instance
 	NextConsumer api.Version
+	TaintCursor
+	// HasTainted is true once a step has tainted an instance.
+	HasTainted bool `json:",omitempty"`
 
 	roots partition.Range
 }
@@ -230,10 +243,13 @@ type Taint struct {
 // Roots returns the result of ParseRoots.
 func (t *Taint) Roots() partition.Range { return t.roots }
 
-// FindOldestTaint returns the taint that the realm is applying, or nil. One with an EarlyWant has no cascade: the scheduler creates other taints for it.
+// FindOwner returns the realm that applies the taint, which is stored in the realm local.
+func (t *Taint) FindOwner(local string) string { return cmp.Or(partition.Realm(t.Partition), local) }
+
+// FindOldestTaint returns the taint that the realm is applying, or nil.
 func (s *State) FindOldestTaint() (oldest *Taint) {
 	for _, taint := range s.Taints {
-		if taint.EarlyWant == nil && (oldest == nil || taint.Position < oldest.Position) {
+		if oldest == nil || taint.Position < oldest.Position {
 			oldest = taint
 		}
 	}
@@ -279,9 +295,10 @@ func NewState(realm string) *State {
 		Jobs: map[string]*Job{}, LastTicks: map[string]time.Time{}, Wants: map[string]*Want{}, Runs: map[string]*Run{},
 		Targets: map[string]*Target{}, Workers: map[string]*Worker{}, Taints: map[string]*Taint{},
 		Backfills: map[string]*Backfill{}, Imports: map[string]ImportCursor{}, OutgoingTaints: map[string]*Taint{},
-		InputFailures: map[string]InputFailure{}, inputWants: map[string][]*Want{}, loads: map[Key]Load{}, requesterCounts: map[Key]int{},
+		InputFailures: map[string]InputFailure{}, inputWants: map[string][]*Want{}, inputAnswers: map[string]InputAnswer{}, loads: map[Key]Load{}, requesterCounts: map[Key]int{},
+		confirmations: map[string]Confirmation{}, confirmationWants: map[string]*Want{},
 		RevokedRuns: map[string]*Run{}, revokedByPartition: map[string]*Run{},
-		Stale: map[string]*Stale{}, InputWatches: map[string]*InputWatch{}, SourcePositions: map[string]api.Position{}, UnscannedJobs: map[string]bool{},
+		Stale: map[string]*Stale{}, Resumptions: map[string]*Resumption{}, SourcePositions: map[string]api.Position{}, UnscannedJobs: map[string]bool{},
 	}
 }
 
@@ -314,7 +331,7 @@ func (jobs JobSet) FindJob(partition string) (*Job, map[string]string) {
 // DeclaresInput reports whether one of the jobs applies to realm and can have another realm's partition name as an input.
 func (jobs JobSet) DeclaresInput(realm, name string) bool {
 	return slices.ContainsFunc(jobs, func(job *Job) bool {
-		return job.Spec.AppliesTo(job.Info.Realm, realm) && job.Spec.DeclaresRemoteInput(name)
+		return job.Spec.AppliesTo(job.Info.Realm, realm) && job.Spec.DeclaresRemoteInput(realm, name)
 	})
 }
 
@@ -331,7 +348,11 @@ func (s *State) indexJobs() {
 			}
 		}
 	}
-	s.definedJobs = slices.Clone(s.activeJobs)
+	s.definedJobs = nil
+	for _, key := range slices.Sorted(maps.Keys(s.Canaries)) {
+		s.definedJobs = append(s.definedJobs, s.Canaries[key])
+	}
+	s.definedJobs = append(s.definedJobs, s.activeJobs...)
 	for _, key := range keys {
 		if !slices.Contains(s.activeJobs, s.Jobs[key]) {
 			s.definedJobs = append(s.definedJobs, s.Jobs[key])

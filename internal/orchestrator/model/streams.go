@@ -31,6 +31,8 @@ const (
 	// KindOutput and KindLog have a run ID, and hold chunks of bytes.
 	KindOutput Kind = "output"
 	KindLog    Kind = "log"
+	// KindCopy has RUN_ID/CHUNK_COUNT, and repeats an output that retention has deleted. See output_copy.go.
+	KindCopy Kind = "copy"
 	// KindConsumer has the ID of a run of any realm, and lists the local instances built from its output, the last attempts that have failed on it, and the runs that have read it and reported missing inputs.
 	KindConsumer Kind = "consumer"
 	// KindWorker has a worker name, and holds its registrations.
@@ -42,6 +44,10 @@ const (
 	KindSchedule Kind = "schedule"
 	// KindOutbox has the name of the realm that reads it.
 	KindOutbox Kind = "outbox"
+	// KindOperation has the ID of an api.Operation.
+	KindOperation Kind = "operation"
+	// KindCommand has the names of CommandStream and CommandEndStream.
+	KindCommand Kind = "command"
 	// KindScheduler has the fixed names of EpochStream and the functions after it.
 	KindScheduler Kind = "scheduler"
 )

@@ -35,6 +35,8 @@ type ClockStepped struct {
 	Observed bool `json:"observed,omitempty"`
 	// LastPosition is that of the last event known to precede the step.
 	LastPosition api.Position `json:"last_position"`
+	// ReadPosition is as in ClockRead, for To.
+	ReadPosition api.Position `json:"read_position,omitempty"`
 }
 
 // Size is negative for a step back.
@@ -43,6 +45,8 @@ func (c ClockStepped) Size() time.Duration { return c.To.Sub(c.From) }
 // ClockRead gives the time of the preceding events while commit times are ahead of the realm clock.
 type ClockRead struct {
 	Time time.Time `json:"time"`
+	// ReadPosition is that of the last event known to precede the reading. It is 0 in format version 2, where all events count as earlier.
+	ReadPosition api.Position `json:"read_position,omitempty"`
 }
 
 // ClockStep is a step that no later one has reverted.
@@ -78,6 +82,11 @@ type Timeline struct {
 	StepPosition, StepBackPosition api.Position
 	// EarlyTicks is set until their partitions have been tainted.
 	EarlyTicks *EarlyTicks
+	// StepTime is the To of the last ClockStepped.
+	StepTime time.Time `json:",omitzero"`
+	// ErrorStart is the StartPosition of the last EarlyTicks, and ErrorPeak a time that none of them exceeds.
+	ErrorStart api.Position `json:",omitempty"`
+	ErrorPeak  time.Time    `json:",omitzero"`
 }
 
 // observeCommitTime takes a commit time that has increased as a reading of the realm clock.
@@ -117,7 +126,7 @@ func (s *State) applyTimeEvent(event api.Event) error {
 		s.Timeline.EarlyTicks = nil
 		return nil
 	case TypeClockRead:
-		return applyData(event, event.Type, func(read ClockRead) { s.limitStarts(read.Time) })
+		return applyData(event, event.Type, func(read ClockRead) { s.limitStarts(read.Time, read.ReadPosition) })
 	}
 	return applyData(event, TypeClockStepped, func(step ClockStepped) { s.applyClockStep(step, event.Position) })
 }
@@ -125,6 +134,7 @@ func (s *State) applyTimeEvent(event api.Event) error {
 func (s *State) applyClockStep(step ClockStepped, position api.Position) {
 	t := &s.Timeline
 	t.StepPosition, t.LastReading, t.GapStart, t.GapEnd = position, step.To, time.Time{}, time.Time{}
+	t.StepTime = step.To
 	t.expireSteps(step.From)
 	if step.Size() < 0 {
 		s.applyStepBack(step, position)
@@ -132,7 +142,7 @@ func (s *State) applyClockStep(step ClockStepped, position api.Position) {
 		s.applyStepForward(step)
 	}
 	t.Steps = t.Steps[max(0, len(t.Steps)-maxStepCount):]
-	s.limitStarts(step.To)
+	s.limitStarts(step.To, step.ReadPosition)
 }
 
 // expireSteps removes the unobserved steps forward that are older than maxUnobservedStepAge at the reading now.
@@ -155,11 +165,12 @@ func (s *State) pushStep(step ClockStepped) {
 func (s *State) applyStepForward(step ClockStepped) {
 	t := &s.Timeline
 	if step.Observed {
-		// An event that follows the step, but precedes its record, has a commit time near To.
+		// A commit time near To is that of an event that follows the step, or the highest one before a step back.
+		// It does not give the event's age, so the deadline counts from To at the earliest.
 		midpoint := step.From.Add(step.Size() / 2)
 		s.moveDeadlines(func(_ api.Position, start time.Time) time.Time {
 			if start.After(midpoint) {
-				return start
+				return selectLater(start, step.To)
 			}
 			return start.Add(step.Size())
 		})
@@ -187,6 +198,7 @@ func (s *State) applyStepBack(step ClockStepped, position api.Position) {
 		}
 		revertedSize := min(excess, t.Steps[index].Size())
 		s.revertSteps(index, revertedSize, position)
+		t.includeEarlierErrors(step.From)
 		remainder.From = step.To.Add(excess - revertedSize)
 	}
 	s.pushStep(remainder)
@@ -249,12 +261,29 @@ func (s *State) revertSteps(index int, excess time.Duration, position api.Positi
 	}
 }
 
+// includeEarlierErrors extends EarlyTicks, which ends at the reading peak, to the earlier errors whose ticks were not all due at its start.
+// While the clock was ahead again, their repair may have taken such a tick for due, and its rebuild has the position of the first firing.
+func (t *Timeline) includeEarlierErrors(peak time.Time) {
+	if t.ErrorPeak.After(t.EarlyTicks.After) {
+		t.EarlyTicks.StartPosition = min(t.EarlyTicks.StartPosition, t.ErrorStart)
+	}
+	t.ErrorStart = t.EarlyTicks.StartPosition
+	t.ErrorPeak = selectLater(t.ErrorPeak, selectLater(peak, t.LastCommitTime))
+}
+
 // limitStarts makes the deadlines and schedules that count from a commit time later than now count from now.
-func (s *State) limitStarts(now time.Time) {
+// A deadline that follows a readPosition other than 0 can have started later, and awaits the next reading.
+func (s *State) limitStarts(now time.Time, readPosition api.Position) {
 	s.Timeline.LatestStart = now
 	s.Timeline.observeReading(now)
 	s.limitLastTicks(now)
-	s.moveDeadlines(func(_ api.Position, start time.Time) time.Time { return selectEarlier(start, now) })
+	s.moveDeadlines(func(position api.Position, start time.Time) time.Time {
+		if readPosition == 0 || position <= readPosition {
+			return selectEarlier(start, now)
+		}
+		s.Timeline.LatestStart = selectLater(s.Timeline.LatestStart, start)
+		return start
+	})
 }
 
 func (s *State) limitLastTicks(limit time.Time) {
@@ -273,7 +302,6 @@ func (s *State) moveDeadlines(move func(position api.Position, start time.Time) 
 	}
 	for _, want := range s.Wants {
 		update(&want.OptionalStart, want.Position, 0, Key{KindPartition, want.Partition})
-		// An imported want has a fixed deadline.
 		if want.TTL > 0 {
 			update(&want.ExpiresAt, want.Position, time.Duration(want.TTL), Key{KindPartition, want.Partition}, Key{KindWant, want.ID})
 		}

@@ -2,6 +2,7 @@ package model
 
 import (
 	"slices"
+	"time"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/format"
@@ -13,10 +14,8 @@ type Topology struct {
 	Mirrored, Relayed []string
 	// Closed are the retired ones among Relayed. A retired realm that is connected still answers.
 	Closed []string
-	// LinkSerials has, by realm with an open link, a number that differs from that of the link which it replaced. It may be nil.
-	LinkSerials map[string]uint64
-	// Unindexed are those whose index is behind, so that a read of their streams would wait.
-	Unindexed []string
+	// MayHaveFormatV2 are the mirrored realms, except Closed, without a connected link that has format.V3.
+	MayHaveFormatV2 []string
 	// Statuses is keyed by mirrored realm.
 	Statuses map[string]api.MirrorStatus
 	// FormatVersion, Clock and Position are those of the local realm.
@@ -29,20 +28,22 @@ type Topology struct {
 func NewTopology(status api.Status) Topology {
 	topology := Topology{FormatVersion: format.Version(status.FormatVersion), Clock: status.Clock, Position: status.Position}
 	linked := make(map[string]bool, len(status.Links))
+	hasFormatV3 := make(map[string]bool, len(status.Links))
 	for _, link := range status.Links {
 		linked[link.Realm] = true
+		hasFormatV3[link.Realm] = link.FormatVersion >= int(format.V3)
 	}
 	topology.Statuses = make(map[string]api.MirrorStatus, len(status.Mirrors))
 	for _, mirror := range status.Mirrors {
 		topology.Statuses[mirror.Realm] = mirror
 		topology.Mirrored = append(topology.Mirrored, mirror.Realm)
-		if mirror.UnindexedEvents > 0 {
-			topology.Unindexed = append(topology.Unindexed, mirror.Realm)
-		}
 	}
 	slices.Sort(topology.Mirrored)
 	topology.Relayed = slices.DeleteFunc(slices.Clone(topology.Mirrored), func(realm string) bool { return linked[realm] })
 	topology.Closed = slices.DeleteFunc(slices.Clone(topology.Relayed), func(realm string) bool { return !topology.Statuses[realm].Retired })
+	topology.MayHaveFormatV2 = slices.DeleteFunc(slices.Clone(topology.Mirrored), func(realm string) bool {
+		return hasFormatV3[realm] || topology.IsClosed(realm)
+	})
 	return topology
 }
 
@@ -50,6 +51,16 @@ func NewTopology(status api.Status) Topology {
 func (t Topology) IsClosed(realm string) bool {
 	_, found := slices.BinarySearch(t.Closed, realm)
 	return found
+}
+
+// maxContactGap is the longest time between two contacts of a link that has stayed up.
+const maxContactGap = 30 * time.Second
+
+// IsCutOff reports whether wants do without the rebuilds and confirmations of realm at the realm time now.
+// At format version 2 they wait, because a node of that version would not show that an outcome lacks them.
+func (t Topology) IsCutOff(realm string, now time.Time) bool {
+	lastContact := t.Statuses[realm].LastContact
+	return t.IsClosed(realm) || t.FormatVersion >= format.V3 && (lastContact == nil || now.Sub(*lastContact).Abs() > maxContactGap)
 }
 
 // DescribeClosedRealm returns why nothing waits for realm.
@@ -60,15 +71,35 @@ func DescribeClosedRealm(realm string) string {
 // CheckDelivery returns CodeUnknownRealm or CodeFailedPrecondition if the realms local and owner do not mirror each other.
 // If a relayed owner has no declaration, isConfirmed is false without an error, because the mirror of owner may be stale.
 func (t Topology) CheckDelivery(reader Reader, local, owner string) (isConfirmed bool, err error) {
-	if owner != local && !slices.Contains(t.Mirrored, owner) {
+	if _, isMirrored := slices.BinarySearch(t.Mirrored, owner); owner != local && !isMirrored {
 		return false, api.Errorf(api.CodeUnknownRealm, "realm %q does not mirror realm %q", local, owner)
 	}
-	if !slices.Contains(t.Relayed, owner) {
+	if _, isRelayed := slices.BinarySearch(t.Relayed, owner); !isRelayed {
 		return true, nil
 	}
-	declared, lastVersion, err := ReadLatest[MirrorsDeclared](reader, RelayedStream(owner), TypeMirrorsDeclared)
-	isConfirmed = slices.Contains(declared.Realms, local)
-	if err == nil && lastVersion != api.NoStream && !isConfirmed {
+	declaration, err := reader.ReadDeclaration(owner)
+	if err != nil {
+		return false, err
+	}
+	return declaration.CheckDelivery(local, owner)
+}
+
+// Declaration has the realms that a realm mirrors, if it has declared them.
+type Declaration struct {
+	Realms     []string
+	IsDeclared bool
+}
+
+// ReadDeclaration returns the last Declaration of owner.
+func (r Reader) ReadDeclaration(owner string) (Declaration, error) {
+	declared, lastVersion, err := ReadLatest[MirrorsDeclared](r, RelayedStream(owner), TypeMirrorsDeclared)
+	return Declaration{Realms: declared.Realms, IsDeclared: lastVersion != api.NoStream}, err
+}
+
+// CheckDelivery is Topology.CheckDelivery for the declaration of a relayed owner.
+func (d Declaration) CheckDelivery(local, owner string) (isConfirmed bool, err error) {
+	isConfirmed = slices.Contains(d.Realms, local)
+	if d.IsDeclared && !isConfirmed {
 		err = api.Errorf(api.CodeFailedPrecondition, "realm %q does not mirror realm %q, so it would never act on the request", owner, local)
 	}
 	return isConfirmed, err

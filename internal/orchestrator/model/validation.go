@@ -29,12 +29,20 @@ var (
 // grant for a build stream can append any JSON, so normalize truncates messages and checks the other fields.
 type normalizer interface{ normalize() error }
 
+// plainElementTypes have no time.Time and no normalizer. An event can have thousands of them.
+var plainElementTypes = map[reflect.Type]bool{
+	reflect.TypeFor[string](): true, reflect.TypeFor[api.Instance](): true, reflect.TypeFor[Input](): true,
+}
+
 // normalizeValue checks each time.Time and calls each normalizer in the addressable value.
 func normalizeValue(value reflect.Value) (err error) {
 	switch value.Kind() {
 	case reflect.Pointer:
 		return normalizeValue(value.Elem())
 	case reflect.Slice:
+		if plainElementTypes[value.Type().Elem()] {
+			return nil
+		}
 		for index := 0; err == nil && index < value.Len(); index++ {
 			err = normalizeValue(value.Index(index))
 		}
@@ -107,7 +115,8 @@ func (o *RunOutcome) normalize() error {
 
 func (o *WantOutcome) normalize() error {
 	truncateMessage(&o.Message)
-	return cmp.Or(validateLength("run_id", o.RunID), validateLength("failed_input", o.FailedInput), validateLength("awaited_input", o.AwaitedInput))
+	return cmp.Or(validateLength("run_id", o.RunID), validateLength("failed_input", o.FailedInput), validateLength("awaited_input", o.AwaitedInput),
+		validateLength("failure_kind", string(o.FailureKind)))
 }
 
 func (r *Rank) normalize() error {

@@ -2,10 +2,11 @@ package model
 
 import "github.com/kolvana/realmlog/api"
 
-// DefinedJobs returns the jobs that the realm runs, and then those that it only publishes.
+// DefinedJobs returns the canaries, the jobs that the realm runs, and then those that it only publishes.
+// So the first one with a name that applies to a realm is the one for that realm.
 func (s *State) DefinedJobs() JobSet { return s.definedJobs }
 
-// FindZone returns the time zone of a partition's name, which is that of its job's schedule, or "" if there is none.
+// FindZone returns the time zone of a partition's name, which is that of its job, or "" if there is none.
 func (jobs JobSet) FindZone(partition string) string {
 	realm, path := api.SplitStream(partition)
 	for _, job := range jobs {

@@ -47,11 +47,22 @@ func WithZone(text, zone string) string {
 
 // InferZone returns the range text in the time zone that findZone returns for the first of its names.
 func InferZone(text string, findZone func(name string) string) string {
-	names, err := splitRange(strings.ReplaceAll(text, OffsetVerb, "+0000"), math.MaxInt32)
-	if err != nil || !localTimeSyntax.MatchString(text) {
+	if !localTimeSyntax.MatchString(text) {
 		return text
 	}
-	return WithZone(text, findZone(names.At(0)))
+	return WithZone(text, FindRangeZone(text, findZone))
+}
+
+// FindRangeZone returns the time zone that the range text names, or else that of findZone for the first of its names.
+func FindRangeZone(text string, findZone func(name string) string) string {
+	if _, zone, hasZone := strings.Cut(text, zoneSeparator); hasZone {
+		return zone
+	}
+	names, err := splitRange(strings.ReplaceAll(text, OffsetVerb, "+0000"), math.MaxInt32)
+	if err != nil {
+		return ""
+	}
+	return findZone(names.At(0))
 }
 
 // HasZone reports whether the range text names a time zone.

@@ -109,7 +109,7 @@ func (r *Range) appendSequence(next sequence, maxCount int) error {
 func ParseRealmRange(text string, maxCount int) (Range, error) {
 	names, err := ParseRange(text, maxCount)
 	if err == nil && strings.Contains(Realm(text), "{") {
-		err = api.Errorf(api.CodeInvalidArgument, "partition range %.255q must start with one realm; make one request per realm", text)
+		err = api.Errorf(api.CodeInvalidArgument, "partition range %.255q must start with one realm", text)
 	}
 	if err == nil && names.count == 0 {
 		err = api.Errorf(api.CodeInvalidArgument, "partition range %.255q has only local times that its time zone skips", text)

@@ -11,23 +11,29 @@ import (
 // referenceSyntax matches a variable with an optional offset, such as {day} or {day-1}.
 var referenceSyntax = regexp.MustCompile(`\{([A-Za-z][A-Za-z0-9_]*)([-+][0-9]{1,6})?\}`)
 
-// HasOffset reports whether template has a variable with an offset, which needs format version 2.
-func HasOffset(template string) bool {
-	return referenceSyntax.MatchString(variableSyntax.ReplaceAllLiteralString(template, "0"))
+// Substitute replaces the variables of template by their values. An offset counts in the unit of the value, in UTC.
+func Substitute(template string, values map[string]string) (string, error) {
+	return SubstituteTimes(template, values, func(string, string, int) (string, bool) { return "", false })
 }
 
-// Substitute replaces the variables of template by their values. An offset counts in the unit of the value.
-func Substitute(template string, values map[string]string) (result string, err error) {
-	return substituteReferences(intervalSyntax.ReplaceAllStringFunc(template, func(interval string) string { return listCompactTimes(interval, values) }), values)
+// ShiftFunc returns the value that is offset units from the value of a variable, if it knows the format of that value.
+type ShiftFunc func(name, value string, offset int) (shifted string, isKnown bool)
+
+// SubstituteTimes is Substitute with shift for the values that it knows.
+func SubstituteTimes(template string, values map[string]string, shift ShiftFunc) (string, error) {
+	template = intervalSyntax.ReplaceAllStringFunc(template, func(interval string) string {
+		return listCompactTimes(interval, values, shift)
+	})
+	return substituteReferences(template, values, shift)
 }
 
 // intervalSyntax matches an interval whose ends are numbers or variables.
 var intervalSyntax = regexp.MustCompile(`\{(\d+|\{[^{}]+\})\.\.(\d+|\{[^{}]+\})\}`)
 
 // listCompactTimes replaces an interval of a compact time by a list if it has a carry, at which a range would count on as a number.
-func listCompactTimes(interval string, values map[string]string) string {
+func listCompactTimes(interval string, values map[string]string, shift ShiftFunc) string {
 	reference := referenceSyntax.FindStringSubmatch(interval)
-	text, err := substituteReferences(interval, values)
+	text, err := substituteReferences(interval, values, shift)
 	if reference == nil || err != nil {
 		return interval
 	}
@@ -48,7 +54,7 @@ func listCompactTimes(interval string, values map[string]string) string {
 	return "{" + strings.Join(times, ",") + "}"
 }
 
-func substituteReferences(template string, values map[string]string) (result string, err error) {
+func substituteReferences(template string, values map[string]string, shift ShiftFunc) (result string, err error) {
 	result = referenceSyntax.ReplaceAllStringFunc(template, func(reference string) string {
 		groups := referenceSyntax.FindStringSubmatch(reference)
 		value, found := values[groups[1]]
@@ -59,6 +65,9 @@ func substituteReferences(template string, values map[string]string) (result str
 			return value
 		}
 		offset, _ := strconv.Atoi(groups[2]) // referenceSyntax admits only numbers.
+		if shifted, isKnown := shift(groups[1], value, offset); isKnown {
+			return shifted
+		}
 		shifted, isValid := shiftValue(groups[1], value, offset)
 		if !isValid {
 			err = fmt.Errorf("%s has no value for %q, which must be a month, day, hour or minute such as 2027-01-08T09, "+

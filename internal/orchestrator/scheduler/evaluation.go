@@ -1,8 +1,9 @@
 package scheduler
 
 import (
+	"time"
+
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
-	"github.com/kolvana/realmlog/internal/orchestrator/partition"
 )
 
 // The work of a round is counted in units of about a microsecond, so that an urgent want waits only for a short round.
@@ -14,27 +15,70 @@ const (
 	// runInputCost is that of encoding, storing and folding one input of a run.
 	runInputCost = 4
 	edgesPerUnit = 8
-
-	// maxCachedHeads holds the inputs of several runs with the most inputs.
-	maxCachedHeads = 16_384
 )
+
+// wantScheduler decides the wants, requests their inputs, and assigns their runs.
+type wantScheduler struct {
+	*schedulerCore
+	lineage  *lineageTracker
+	searcher *staleSearcher
+	leases   *leaseScheduler
+	backlogs *backlogTracker
+	arrivals *arrivalWatcher
+
+	// The dirty keys move to pending or decidedWants at the start of a round.
+	pending      keyedHeap[demand]
+	decidedWants keyedHeap[*model.Rank]
+	timers       keyedHeap[time.Time]
+	ready        readyQueues
+	// hasJobChange is true if every partition must be evaluated again.
+	hasJobChange bool
+	vertices     map[string]*vertex
+	// recursiveInputCount counts the vertices with isRecursiveInput.
+	recursiveInputCount int
+	// unneeded has inputs that no partition waits for. unresolved has partitions whose missing inputs could not be determined yet.
+	unneeded   keyQueue
+	unresolved map[string]bool
+	// failureHistories caches the results of readFailureHistory for one round, by input.
+	failureHistories map[string]failureHistory
+	// deferredFailures has the partitions whose target has a model.DeferredFailure.
+	deferredFailures map[string]bool
+	sourceProbes     sourceProbes
+	// confirmationResults is keyed by run ID.
+	confirmationResults map[string]confirmationResult
+}
+
+func newWantScheduler(
+	core *schedulerCore, lineage *lineageTracker, searcher *staleSearcher, leases *leaseScheduler, backlogs *backlogTracker, arrivals *arrivalWatcher,
+) *wantScheduler {
+	return &wantScheduler{
+		schedulerCore: core, lineage: lineage, searcher: searcher, leases: leases, backlogs: backlogs, arrivals: arrivals,
+		pending:          keyedHeap[demand]{compare: compareDemands},
+		decidedWants:     keyedHeap[*model.Rank]{compare: (*model.Rank).CompareRoots},
+		timers:           keyedHeap[time.Time]{compare: time.Time.Compare},
+		vertices:         make(map[string]*vertex),
+		unresolved:       make(map[string]bool),
+		failureHistories: make(map[string]failureHistory),
+		deferredFailures: make(map[string]bool),
+		sourceProbes:     sourceProbes{},
+
+		confirmationResults: make(map[string]confirmationResult),
+	}
+}
 
 func newPartitionKey(name string) model.Key { return model.Key{Kind: model.KindPartition, Name: name} }
 
 // evaluateChanges ends decided wants and evaluates pending partitions, each best first, within the budget of a round.
-func (s *Scheduler) evaluateChanges() {
+func (s *wantScheduler) evaluateChanges() {
 	s.enqueueChanges()
 	for count := 0; s.decidedWants.Len() > 0 && count < maxRoundDecisions; count++ {
 		key := model.Key{Kind: model.KindWant, Name: s.decidedWants.popName()}
 		if want := s.state.Wants[key.Name]; want != nil && !s.isDelayed(key) {
-			s.attemptStep(key, func() error {
-				outcome, err := s.awaitOmittedInputs(want.Partition, *want.Outcome)
-				s.endWant(s.addDecision(key), want, outcome)
-				return err
-			})
+			s.endWant(s.addDecision(key), want, *want.Outcome)
 		}
 	}
 	s.budget = roundBudget
+	s.lineage.Budget = maxRoundLineageReads
 	for s.budget > 0 && s.hasPendingPartitions() {
 		if s.pending.Len() == 0 {
 			s.cancelUnneededInput(s.unneeded.pop().Name)
@@ -47,14 +91,16 @@ func (s *Scheduler) evaluateChanges() {
 	}
 }
 
-func (s *Scheduler) hasPendingPartitions() bool {
+func (s *wantScheduler) hasPendingPartitions() bool {
 	return s.pending.Len() > 0 || s.unneeded.Len() > 0 && len(s.unresolved) == 0
 }
 
 // enqueueChanges moves the dirty keys and the due timers into the queues that are ordered by rank.
-func (s *Scheduler) enqueueChanges() {
-	clear(s.remoteHeads)
+func (s *wantScheduler) enqueueChanges() {
 	clear(s.failureHistories)
+	if len(s.state.Targets) == 0 && len(s.confirmationResults) > 0 {
+		s.confirmationResults = make(map[string]confirmationResult)
+	}
 	if s.hasJobChange {
 		s.hasJobChange, s.ready = false, readyQueues{}
 		for _, v := range s.vertices {
@@ -76,10 +122,6 @@ func (s *Scheduler) enqueueChanges() {
 			s.enqueue(v)
 		} else if want := s.state.Wants[key.Name]; want != nil && want.Outcome != nil {
 			s.decidedWants.put(want.ID, want.ComputeRank(0))
-		} else if want != nil && want.NeedsDeadlineMessage(s.state.Realm) {
-			s.remoteDeadlines.put(want.ID, want.ExpiresAt)
-		} else {
-			s.remoteDeadlines.remove(key.Name)
 		}
 	}
 }
@@ -87,39 +129,17 @@ func (s *Scheduler) enqueueChanges() {
 func hasWants(target *model.Target) bool { return target != nil && len(target.Wants) > 0 }
 
 // enqueue makes v pending. A partition with a decision in this round is marked dirty when that completes.
-func (s *Scheduler) enqueue(v *vertex) {
+func (s *wantScheduler) enqueue(v *vertex) {
 	if !s.decided[newPartitionKey(v.name)] {
 		s.pending.put(v.name, v.computeDemand(s.state.Targets[v.name]))
 	}
 }
 
 // ensureVertex returns the vertex of a partition. Its evaluation deletes it unless it has a want or an edge.
-func (s *Scheduler) ensureVertex(name string) *vertex {
+func (s *wantScheduler) ensureVertex(name string) *vertex {
 	if s.vertices[name] == nil {
 		job, _ := s.state.ActiveJobs().FindJob(name)
 		s.vertices[name] = &vertex{name: name, job: job}
 	}
 	return s.vertices[name]
-}
-
-// readHead returns the head of a partition without its lists of inputs. A local one
-// is cached until the State has a later record, and another realm's for one round.
-func (s *Scheduler) readHead(name string) (model.PartitionHead, error) {
-	if head, found := s.localHeads.Get(name); found {
-		return head, nil
-	}
-	if head, found := s.remoteHeads[name]; found {
-		return head, nil
-	}
-	head, err := model.Reader(s.readPastInvalidations).ReadPartition(name)
-	s.budget -= readCost + len(head.Inputs)
-	head.Inputs, head.DiscoveredInputs = nil, nil
-	switch {
-	case err != nil:
-	case partition.Realm(name) == s.state.Realm:
-		s.localHeads.Add(name, head)
-	default:
-		s.remoteHeads[name] = head
-	}
-	return head, err
 }

@@ -14,14 +14,14 @@ const (
 	backfillRefillDivisor = 8
 )
 
-func (s *Scheduler) planBackfills(recordsProgress bool) {
+func (s *schedulerCore) planBackfills(recordsProgress bool) {
 	for _, backfill := range model.SortByCreation(s.state.Backfills) {
 		key := model.Key{Kind: model.KindBackfill, Name: backfill.ID}
 		s.attemptStep(key, func() error { return s.advanceBackfill(key, backfill, recordsProgress) })
 	}
 }
 
-func (s *Scheduler) advanceBackfill(key model.Key, backfill *model.Backfill, recordsProgress bool) (err error) {
+func (s *schedulerCore) advanceBackfill(key model.Key, backfill *model.Backfill, recordsProgress bool) (err error) {
 	names, progress := backfill.Names(), backfill.Progress
 	remainingCount := names.Len() - progress.CreatedCount
 	if remainingCount <= 0 && progress.CountActive() <= 0 {

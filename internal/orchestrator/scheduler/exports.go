@@ -11,7 +11,7 @@ import (
 // That does not limit a cascade, which follows the inputs that local runs have read.
 
 // checkExport reports whether origin has been sent partitions. The result refusal says why it may not have one of them.
-func (s *Scheduler) checkExport(origin string, partitions ...string) (areExported bool, refusal string, err error) {
+func (s *schedulerCore) checkExport(origin string, partitions ...string) (areExported bool, refusal string, err error) {
 	if s.environment.AreExported == nil || len(partitions) == 0 {
 		return true, "", nil
 	}
@@ -26,7 +26,7 @@ func (s *Scheduler) checkExport(origin string, partitions ...string) (areExporte
 // been exported to origin yet. So the partition and its output precede the want's outcome there.
 // It also stops once it has checked api.MaxTaintPartitions, which bounds the duration of a round.
 // The result refusals has, by message version, why origin may not have a partition of a want or taint.
-func (s *Scheduler) selectExportedMessages(origin string, messages []api.Event) (_ []api.Event, refusals map[api.Version]string, _ error) {
+func (s *importScheduler) selectExportedMessages(origin string, messages []api.Event) (_ []api.Event, refusals map[api.Version]string, _ error) {
 	refusals = make(map[api.Version]string)
 	checkedCount := 0
 	for index, event := range messages {

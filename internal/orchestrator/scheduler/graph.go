@@ -23,6 +23,8 @@ type vertex struct {
 	// resolved is the target for which missing was computed, and discoveredCount the count of its discovered inputs then.
 	resolved        *model.Target
 	discoveredCount int
+	// required is what its wants demand of missing.
+	required requirement
 	// cycle is a cycle across realms that one of missing closes.
 	cycle []string
 	// job is nil if none matches. isRecursiveInput is true if the vertex counts toward model.MaxRecursiveInputs.

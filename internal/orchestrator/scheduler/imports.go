@@ -1,79 +1,165 @@
 package scheduler
 
 import (
-	"cmp"
 	"errors"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
 
 const maxImportEvents = 500
 
-// planImports copies what other realms ask of this one into local events. It
-// reads three streams per mirrored realm, whatever else that realm appends: its
-// job catalog, its outbox for this realm and its invalidations. It reports
-// whether the active jobs are about to change.
-func (s *Scheduler) planImports() (changesJobs bool) {
-	s.inheritBacklogs()
-	if s.deleteUntrustedJobs() {
-		s.nextPoll = 0
-		return true
+// importScheduler exchanges requests, answers and jobs with other realms.
+type importScheduler struct {
+	*schedulerCore
+	backlogs *backlogTracker
+	ticks    *tickScheduler
+	lineage  *lineageTracker
+	origins  originTracker
+	// comparedCatalogs has, by origin, the last catalog event that needed no import.
+	comparedCatalogs map[string]model.ImportCursor
+	// audits and deliveryTimers are keyed by origin. auditedCount counts the instances that the audits of this round have examined.
+	audits         map[string]*audit
+	auditedCount   int
+	deliveryTimers map[string]deliveryTimer
+	// retiredBackfills starts again when a realm is closed.
+	retiredBackfills backfillScan
+	// remoteDeadlines has the IDs of the wants with a TTL for other realms' partitions, once changedWants is applied to it.
+	remoteDeadlines keyedHeap[time.Time]
+	changedWants    keyQueue
+}
+
+func newImportScheduler(core *schedulerCore, backlogs *backlogTracker, ticks *tickScheduler, lineage *lineageTracker) *importScheduler {
+	return &importScheduler{
+		schedulerCore: core, backlogs: backlogs, ticks: ticks, lineage: lineage, origins: newOriginTracker(),
+		comparedCatalogs: make(map[string]model.ImportCursor),
+		audits:           make(map[string]*audit),
+		deliveryTimers:   make(map[string]deliveryTimer),
+		remoteDeadlines:  keyedHeap[time.Time]{compare: time.Time.Compare},
 	}
-	s.attemptStep(relayedKey, s.declareMirrors)
-	outgoingTaints := s.groupOutgoingTaints()
-	s.auditedCount, s.sharedOrigins = 0, nil
-	for _, origin := range s.topology.Mirrored {
-		if s.countOpen(model.KindTaint) >= model.MaxOpenTaints/2 {
-			break // An imported taint cannot be refused, so imports wait until open taints have been applied.
-		}
-		if slices.Contains(s.topology.Unindexed, origin) {
-			continue // A later poll imports it. Waiting would delay leases and local wants.
-		}
-		key := model.Key{Kind: model.KindOutbox, Name: origin}
-		decisionCount, succeeded := s.attemptStep(key, func() error {
-			if hasEnded, err := s.auditHistory(key, origin); !hasEnded || err != nil {
-				return err
-			}
-			importsJobs, err := s.importOrigin(key, origin)
-			changesJobs = changesJobs || importsJobs
-			return cmp.Or(err, s.recordAppliedTaints(key, origin, outgoingTaints[origin]), s.failUndeliverableWants(key, origin))
-		})
-		if !succeeded {
-			s.removeArrivedBounds(origin)
-		}
-		if decisionCount > 0 {
+}
+
+// planImports copies what other realms ask of this one into local events. It reads only the origins whose build streams
+// have changed, or have something left to import. It reports whether the active jobs are about to change.
+func (s *importScheduler) planImports(isPollDue bool) (changesJobs bool) {
+	defer s.backlogs.releaseWants(&s.topology, s.environment.RealmTime, s.markDirty)
+	if isPollDue {
+		if s.deleteUntrustedJobs() {
 			s.nextPoll = 0
+			return true
 		}
+		s.attemptStep(relayedKey, s.declareMirrors)
+		s.selectChangedOrigins()
 	}
-	if s.auditedCount > 0 {
-		s.nextPoll, s.hasBacklog = 0, true
+	readOutgoingTaints := sync.OnceValue(s.groupOutgoingTaints)
+	s.auditedCount = 0
+	// An imported taint cannot be refused, so imports wait until open taints have been applied.
+	for count := s.origins.due.Len(); count > 0 && s.countOpen(model.KindTaint) < model.MaxOpenTaints/2; count-- {
+		key := s.origins.due.pop()
+		changesJobs = s.visitOrigin(key, readOutgoingTaints()[key.Name]) || changesJobs
 	}
+	if changesJobs {
+		s.nextPoll = 0
+	} else if isPollDue {
+		s.checkDeliveries()
+	}
+	s.hasBacklog = s.hasBacklog || s.auditedCount > 0
 	return changesJobs
 }
 
-func (s *Scheduler) importOrigin(key model.Key, origin string) (importsJobs bool, err error) {
+// selectChangedOrigins reads no stream.
+func (s *importScheduler) selectChangedOrigins() {
+	s.origins.shared = nil
+	for _, origin := range s.topology.Mirrored {
+		if _, latest := s.describeMirror(origin); s.origins.isImported(origin, latest.MirrorVersion) {
+			s.backlogs.importedEnds[origin] = latest.Position
+		} else {
+			s.origins.due.push(newOriginKey(origin))
+		}
+	}
+	s.origins.selectNextUnchanged(s.topology.Mirrored)
+}
+
+// visitOrigin imports the next events of the origin of key, and records which of outgoingTaints it has applied.
+func (s *importScheduler) visitOrigin(key model.Key, outgoingTaints []*model.Taint) (changesJobs bool) {
+	origin := key.Name
+	if s.topology.Statuses[origin].UnindexedEvents > 0 {
+		return false // A later poll imports it. A read now would index its backlog ahead of more urgent work.
+	}
+	visible, _ := s.describeMirror(origin)
+	var progress importProgress
+	var stepErr error
+	decisionCount, succeeded := s.attemptStep(key, func() error {
+		progress, stepErr = s.importOrigin(key, min(visible.Position, s.topology.Statuses[origin].Position))
+		if stepErr == nil && !progress.awaitsAudit {
+			stepErr = s.recordAppliedTaints(key, origin, outgoingTaints)
+		}
+		return stepErr
+	})
+	if model.IsPending(stepErr) {
+		return false
+	}
+	// No evaluation may be older than an import, which can have found that nothing uses an instance.
+	s.lineage.refreshedPosition = 0
+	delete(s.origins.importedVersions, origin)
+	switch current := s.audits[origin]; {
+	case !succeeded:
+		// An unreadable outbox must not stop the requests whose backlog has arrived.
+		s.backlogs.importedEnds[origin] = s.topology.Statuses[origin].Position
+	case decisionCount > 0 || progress.awaitsAudit && s.auditedCount > 0:
+		s.origins.due.push(key)
+	case progress.isComplete && (current == nil || current.repeatAt == 0):
+		s.origins.importedVersions[origin] = visible.MirrorVersion
+	}
+	return succeeded && progress.importsJobs
+}
+
+// importProgress is the result of importOrigin. isComplete is true if the mirror has no message that must wait.
+type importProgress struct{ awaitsAudit, importsJobs, isComplete bool }
+
+// importOrigin imports the jobs of the origin of key, and its invalidations and messages up to the position mirrorEnd.
+// Later ones wait, because a request records the end that the status has, and this round's evaluations may lack them.
+func (s *importScheduler) importOrigin(key model.Key, mirrorEnd api.Position) (progress importProgress, err error) {
+	origin := key.Name
+	if err := s.readDeclaration(origin); err != nil {
+		return progress, err
+	}
+	if hasEnded, err := s.auditHistory(key, origin); !hasEnded || err != nil {
+		return importProgress{awaitsAudit: true}, err
+	}
 	// The outbox is read first, so a want never overtakes a job or an invalidation that origin appended before it.
 	messages, err := s.readUnimported(model.KindOutbox.Stream(origin, s.state.Realm))
-	var refusals map[api.Version]string
-	if err == nil {
-		s.updateBacklog(origin, messages)
-		messages.Events, refusals, err = s.selectExportedMessages(origin, messages.Events)
-	}
 	if err != nil {
-		return false, err
+		return progress, err
 	}
-	importsJobs, err = s.importJobs(key, origin)
+	progress.isComplete = len(messages.Events) == 0
+	s.backlogs.importedEnds[origin] = mirrorEnd
+	if !progress.isComplete {
+		s.backlogs.importedEnds[origin] = min(mirrorEnd, messages.Events[0].Position-1)
+	}
+	isAfterEnd := func(event api.Event) bool { return event.Position > mirrorEnd }
+	messages.Events = slices.DeleteFunc(messages.Events, isAfterEnd)
+	var refusals map[api.Version]string
+	if messages.Events, refusals, err = s.selectExportedMessages(origin, messages.Events); err != nil {
+		return progress, err
+	}
+	progress.importsJobs, err = s.importJobs(key, origin)
 	if model.IsNotExported(err) {
-		messages.Events = nil // Messages are delayed until the job is exported, but invalidations are imported.
-	} else if importsJobs || err != nil {
-		return importsJobs, err
+		// Messages are delayed until the job is exported, but invalidations are imported.
+		messages.Events, progress.isComplete = nil, false
+	} else if progress.importsJobs || err != nil {
+		return progress, err
 	}
 	invalidations, err := s.readUnimported(model.InvalidationStream(origin))
 	if err != nil {
-		return false, err
+		return progress, err
 	}
+	progress.isComplete = progress.isComplete && len(invalidations.Events) == 0
+	invalidations.Events = slices.DeleteFunc(invalidations.Events, isAfterEnd)
 	if len(invalidations.Events) > 0 {
 		// A want that follows a taint in origin must not be satisfied by what was built from the tainted instance.
 		messages.Events = slices.DeleteFunc(messages.Events, func(event api.Event) bool { return event.Position > invalidations.Events[0].Position })
@@ -81,11 +167,24 @@ func (s *Scheduler) importOrigin(key model.Key, origin string) (importsJobs bool
 	importMessage := func(batch *model.Batch, event api.Event) error {
 		return s.importMessage(batch, event, refusals[event.Version])
 	}
-	return false, errors.Join(s.importEvents(key, messages, importMessage), s.importEvents(key, invalidations, s.importInvalidation))
+	return progress, errors.Join(s.importEvents(key, messages, importMessage), s.importEvents(key, invalidations, s.importInvalidation))
+}
+
+// readDeclaration records which realms origin mirrors, or that this is unknown.
+func (s *importScheduler) readDeclaration(origin string) error {
+	declaration, err := s.environment.Reader.ReadDeclaration(origin)
+	switch {
+	case err == nil:
+		s.origins.setDeclaration(origin, declaration)
+	case model.IsUnreadable(err):
+		delete(s.origins.declarations, origin)
+		return nil
+	}
+	return err
 }
 
 // readUnimported returns the next events of another realm's stream.
-func (s *Scheduler) readUnimported(stream string) (api.StreamPage, error) {
+func (s *importScheduler) readUnimported(stream string) (api.StreamPage, error) {
 	request := api.ReadStreamRequest{Stream: stream, Limit: maxImportEvents}
 	if imported, found := s.state.Imports[stream]; found {
 		_, current, err := s.environment.Reader.ReadImportCursor(stream, imported.Version)
@@ -96,15 +195,21 @@ func (s *Scheduler) readUnimported(stream string) (api.StreamPage, error) {
 		case current == nil:
 			return api.StreamPage{}, err
 		case !isOtherHistory(*current, imported):
-			// Imports are idempotent, so another history is read from its start.
 			request.From, request.History = new(imported.Version+1), current.History
+		default:
+			// Imports are idempotent, so another history is read from its start.
+			start, err := s.environment.Reader.FindReimportStart(imported)
+			if err != nil {
+				return api.StreamPage{}, err
+			}
+			request.From, request.History = new(start), current.History
 		}
 	}
 	return s.environment.Reader.ReadPastLostPrefix(request)
 }
 
 // isOtherHistory reports whether current, whose version is at most that of imported, shows that the
-// origin has lost the imported event. Times are compared too, because a cursor of format version 1 has no history.
+// origin has lost the imported event. Times are compared too, because a stored cursor of format version 1 has no history.
 func isOtherHistory(current, imported model.ImportCursor) bool {
 	if current.Version == imported.Version {
 		return !current.Time.Equal(imported.Time) || imported.EventID != "" && current.EventID != imported.EventID
@@ -113,52 +218,37 @@ func isOtherHistory(current, imported model.ImportCursor) bool {
 }
 
 // importEvents records the effects of events and the cursor in one append.
-func (s *Scheduler) importEvents(key model.Key, page api.StreamPage, importEvent func(*model.Batch, api.Event) error) error {
+func (s *importScheduler) importEvents(key model.Key, page api.StreamPage, importEvent func(*model.Batch, api.Event) error) error {
 	events := page.Events
 	if len(events) == 0 {
 		return nil
 	}
+	_, history, err := s.environment.Reader.ReadImportCursor(model.HistoryStream(key.Name), api.StreamEnd)
+	if err := model.IgnoreLost(err); err != nil {
+		return err
+	}
 	batch := s.addDecision(key)
 	var cursor model.ImportCursor
+	var pendingErr error
 	for ; len(events) > 0 && !batch.IsFull(); events = events[1:] {
-		if err := importEvent(batch, events[0]); err != nil {
+		// The reads of all events start at once.
+		if err := importEvent(batch, events[0]); model.IsPending(err) {
+			pendingErr = err
+		} else if err != nil {
 			return err
 		}
 		cursor = model.NewImportCursor(events[0], page.History)
 	}
+	if history != nil && history.History == cursor.History {
+		cursor.HistoryCount = int64(history.Version) + 1
+	}
 	batch.RecordImport(cursor)
-	return nil
-}
-
-// isSharedOrigin reports whether another mirrored realm may mirror origin, and so may have consumers of its instances.
-func (s *Scheduler) isSharedOrigin(origin string) bool {
-	if s.sharedOrigins != nil {
-		return s.sharedOrigins[origin]
-	}
-	shared := make(map[string]bool)
-	for _, realm := range s.topology.Mirrored {
-		if slices.Contains(s.topology.Unindexed, realm) {
-			continue
-		}
-		declared, _, err := model.ReadLatest[model.MirrorsDeclared](s.environment.Reader, model.RelayedStream(realm), model.TypeMirrorsDeclared)
-		if s.topology.Statuses[realm].Filtered || err != nil {
-			// Its declaration is redacted or unreadable.
-			declared.Realms = s.topology.Mirrored
-		}
-		for _, mirrored := range declared.Realms {
-			shared[mirrored] = shared[mirrored] || mirrored != realm
-		}
-		if err != nil {
-			break // Each further read could take its whole timeout.
-		}
-	}
-	s.sharedOrigins = shared
-	return shared[origin]
+	return pendingErr
 }
 
 // importInvalidation creates a local taint if this realm, or one that it mirrors, may have read one of the tainted
-// instances. For the latter, the taint only starts the model.LineageCheck that keeps their consumers out of use.
-func (s *Scheduler) importInvalidation(batch *model.Batch, event api.Event) error {
+// instances. For the latter, the taint only cancels the runs that read their consumers.
+func (s *importScheduler) importInvalidation(batch *model.Batch, event api.Event) error {
 	announced, err := model.Decode[model.TaintCreated](event)
 	if err != nil {
 		model.ReportMalformed(event, err)
@@ -172,6 +262,9 @@ func (s *Scheduler) importInvalidation(batch *model.Batch, event api.Event) erro
 		}
 	}
 	taint := model.TaintCreated{Reason: model.FormatMessage("%s", announced.Reason), NoRebuild: announced.NoRebuild}
+	if s.topology.FormatVersion >= format.V3 {
+		taint.Cause = announced.Cause // An earlier format version treats a replaced instance as invalid.
+	}
 	for _, instance := range announced.Instances {
 		isUsed := isLiveInput[instance]
 		if err := s.environment.Reader.VisitConsumers(s.state.Realm, instance.RunID, 0, func(api.Instance, api.Version) (bool, error) {
@@ -180,7 +273,7 @@ func (s *Scheduler) importInvalidation(batch *model.Batch, event api.Event) erro
 		}); err != nil {
 			return err
 		}
-		if model.RunRealm(instance.RunID) == origin && (isUsed || instance.Partition != "" && s.isSharedOrigin(origin)) {
+		if model.RunRealm(instance.RunID) == origin && (isUsed || taint.Cause != model.CauseReplaced && instance.Partition != "" && s.origins.isShared(&s.topology, origin)) {
 			taint.Instances = append(taint.Instances, instance)
 		}
 	}
@@ -192,18 +285,18 @@ func (s *Scheduler) importInvalidation(batch *model.Batch, event api.Event) erro
 
 const cascadeIDPrefix = model.GeneratedIDPrefix + "cascade:"
 
-func (s *Scheduler) generateCascadeID(origin string) string {
+func (s *importScheduler) generateCascadeID(origin string) string {
 	return cascadeIDPrefix + origin + ":" + s.generateID()
 }
 
 // readPastInvalidations is the model.Reader for the partitions that runs read.
-func (s *Scheduler) readPastInvalidations(request api.ReadStreamRequest) (api.StreamPage, error) {
+func (s *schedulerCore) readPastInvalidations(request api.ReadStreamRequest) (api.StreamPage, error) {
 	return s.environment.Reader.SkipOutdatedPartitions(s.state.Imports, s.topology)(request)
 }
 
 // declareMirrors lets realms without a direct link to this one see that their requests are read.
 // It lists linked realms too, because a node of theirs may have lost its record of the link.
-func (s *Scheduler) declareMirrors() error {
+func (s *importScheduler) declareMirrors() error {
 	stream := model.RelayedStream(s.state.Realm)
 	declared, version, err := model.ReadLatest[model.MirrorsDeclared](s.environment.Reader, stream, model.TypeMirrorsDeclared)
 	current := model.MirrorsDeclared{Realms: s.topology.Mirrored, Retired: s.listRetiredOrigins()}
@@ -215,7 +308,7 @@ func (s *Scheduler) declareMirrors() error {
 }
 
 // listRetiredOrigins includes the realms that were retired before a restore without the mirrors.
-func (s *Scheduler) listRetiredOrigins() []string {
+func (s *importScheduler) listRetiredOrigins() []string {
 	origins := slices.Concat(s.state.RetiredOrigins, s.topology.Mirrored)
 	slices.Sort(origins)
 	return slices.DeleteFunc(slices.Compact(origins), func(origin string) bool {

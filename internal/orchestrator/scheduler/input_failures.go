@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 	"github.com/kolvana/realmlog/internal/orchestrator/partition"
 )
@@ -18,7 +19,7 @@ type failureHistory struct {
 
 // findInputFailure is model.State.FindInputFailure for a failure that ends a want of target: those before the Position of the result.
 // It ends none once it has been repaired, and none that must reflect the source events since the start of the failed run.
-func (s *Scheduler) findInputFailure(target *model.Target, input string) (failure model.InputFailure, found bool, _ error) {
+func (s *wantScheduler) findInputFailure(target *model.Target, input string) (failure model.InputFailure, found bool, _ error) {
 	failure, found = s.state.FindInputFailure(target, input)
 	if !found {
 		return failure, false, nil
@@ -41,7 +42,7 @@ func (s *Scheduler) findInputFailure(target *model.Target, input string) (failur
 }
 
 // loadFailureHistory is readFailureHistory with the cache of the round.
-func (s *Scheduler) loadFailureHistory(input string, failure model.InputFailure) (history failureHistory, err error) {
+func (s *wantScheduler) loadFailureHistory(input string, failure model.InputFailure) (history failureHistory, err error) {
 	history, isCached := s.failureHistories[input]
 	if !isCached {
 		if history, err = s.readFailureHistory(failure); err == nil {
@@ -51,7 +52,7 @@ func (s *Scheduler) loadFailureHistory(input string, failure model.InputFailure)
 	return history, err
 }
 
-func (s *Scheduler) readFailureHistory(failure model.InputFailure) (history failureHistory, err error) {
+func (s *wantScheduler) readFailureHistory(failure model.InputFailure) (history failureHistory, err error) {
 	reader, name, runID := s.environment.Reader, failure.Outcome.FailedInput, failure.Outcome.RunID
 	s.budget -= readCost
 	if partition.Validate(name) != nil {
@@ -62,7 +63,7 @@ func (s *Scheduler) readFailureHistory(failure model.InputFailure) (history fail
 		return history, err
 	}
 	history.isRepaired, err = reader.IsBuiltSince(name, runID, failure.Position)
-	if err != nil || history.isRepaired || model.RunRealm(runID) != s.state.Realm || len(s.state.SourcePositions) == 0 {
+	if err != nil || history.isRepaired || model.RunRealm(runID) != s.state.Realm || len(s.state.SourcePositions) == 0 && !s.state.HasRemoteInputs {
 		return history, err
 	}
 	stream := model.KindRun.Stream(s.state.Realm, runID)
@@ -78,41 +79,10 @@ func (s *Scheduler) readFailureHistory(failure model.InputFailure) (history fail
 }
 
 // resumeFailedWant repeats the failed want of a partition whose run is in batch. That run ends the
-// model.InputWatch, and would otherwise be canceled when its other wants expire or are canceled.
-func (s *Scheduler) resumeFailedWant(batch *model.Batch, name string) {
-	if watch := s.state.InputWatches[name]; watch != nil && watch.RunID == "" {
-		batch.CreateWant(model.GeneratedIDPrefix+"rebuild:"+s.generateID(), model.WantCreated{Partition: name, Source: model.SourceResume})
+// model.Resumption or hides the stale failure, and would otherwise be canceled when its other wants expire or are canceled.
+func (s *wantScheduler) resumeFailedWant(batch *model.Batch, name string, hasStaleFailure bool, tick *model.TickTrace) {
+	hasRebuildWant := slices.ContainsFunc(s.state.Targets[name].Wants, (*model.Want).IsRepetition)
+	if s.state.Resumptions[name] != nil || hasStaleFailure && !hasRebuildWant && s.topology.FormatVersion >= format.V3 {
+		createRebuildWant(batch, s.generateID(), model.WantCreated{Partition: name, Source: model.SourceResume, Tick: tick})
 	}
-}
-
-// listDiscoveredInputs is model.State.ListDiscoveredInputs without those that have failed after a run with outdated inputs of the partition
-// name has reported them. They may follow from those inputs, so the partition then needs current ones, with which its job reports them again.
-func (s *Scheduler) listDiscoveredInputs(name string, target *model.Target) (inputs []string, needsCurrentInputs bool, _ error) {
-	inputs = s.state.ListDiscoveredInputs(target)
-	failed := map[string]bool{}
-	for _, input := range inputs {
-		if failure, found := s.state.FindInputFailure(target, input); found && s.state.HasRemoteInputs {
-			history, err := s.loadFailureHistory(input, failure)
-			if err != nil {
-				return nil, false, err
-			}
-			if !history.isRepaired {
-				failed[input] = true
-			}
-		}
-	}
-	if len(failed) == 0 {
-		return inputs, false, nil
-	}
-	head, err := s.readHead(name)
-	if err != nil || head.RunID == "" {
-		return inputs, false, err
-	}
-	run, err := s.environment.Reader.ReadScheduledRun(s.state.Realm, head.RunID)
-	if !run.HasOutdatedInputs || head.State != api.PartitionMissing {
-		return inputs, false, err
-	}
-	// The partition does not wait for these inputs, so their repair would not mark it dirty.
-	s.timers.putUnlessLater(name, s.environment.RealmTime.Add(optionalInputPollInterval))
-	return slices.DeleteFunc(inputs, func(input string) bool { return failed[input] }), true, nil
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // awaitInputs makes parent wait for its missing inputs, or fails its wants if one can never be built.
-func (s *Scheduler) awaitInputs(parent *vertex, target *model.Target, missing []string) error {
+func (s *wantScheduler) awaitInputs(parent *vertex, target *model.Target, missing []string) error {
 	var known []*vertex
 	for index, name := range missing {
 		if failure, found, err := s.findInputFailure(target, name); err != nil {
@@ -55,7 +55,7 @@ func (s *Scheduler) awaitInputs(parent *vertex, target *model.Target, missing []
 }
 
 // failUntilBuilt ends the wants for the partition name that precede failure. They are repeated once input is built.
-func (s *Scheduler) failUntilBuilt(name, input string, failure model.InputFailure) {
+func (s *wantScheduler) failUntilBuilt(name, input string, failure model.InputFailure) {
 	if s.topology.FormatVersion >= format.V2 {
 		failure.Outcome.AwaitedInput = input
 	}
@@ -71,7 +71,7 @@ func countRecursiveInputs(inputs []*vertex) (count int) {
 	return count
 }
 
-func (s *Scheduler) markRecursiveInput(input *vertex, isRecursive bool) {
+func (s *wantScheduler) markRecursiveInput(input *vertex, isRecursive bool) {
 	if isRecursive && !input.isRecursiveInput {
 		s.recursiveInputCount++
 	} else if !isRecursive && input.isRecursiveInput {
@@ -80,12 +80,13 @@ func (s *Scheduler) markRecursiveInput(input *vertex, isRecursive bool) {
 	input.isRecursiveInput = isRecursive
 }
 
-func (s *Scheduler) failCycle(name string, cycle []string) {
-	s.failWants(name, cycleMessagePrefix+"%s -> %s", strings.Join(cycle, " -> "), cycle[0])
+func (s *wantScheduler) failCycle(name string, cycle []string) {
+	message := model.FormatMessage("dependency cycle: %s -> %s", strings.Join(cycle, " -> "), cycle[0])
+	s.endWants(name, model.WantOutcome{State: api.WantFailed, Message: message, FailureKind: model.FailureCycle})
 }
 
 // setMissing replaces the edges from parent by edges to names, which are sorted.
-func (s *Scheduler) setMissing(parent *vertex, names []string) {
+func (s *wantScheduler) setMissing(parent *vertex, names []string) {
 	for input := range parent.missing {
 		if _, isKept := slices.BinarySearch(names, input.name); isKept {
 			continue
@@ -107,7 +108,7 @@ func (s *Scheduler) setMissing(parent *vertex, names []string) {
 }
 
 // updateDemand reports whether anything needs v, and passes a change of its demand on to its inputs.
-func (s *Scheduler) updateDemand(v *vertex, target *model.Target) (isNeeded bool) {
+func (s *wantScheduler) updateDemand(v *vertex, target *model.Target) (isNeeded bool) {
 	if v.isInheritedStale {
 		s.budget -= len(v.waiters) / edgesPerUnit
 		v.recomputeInherited()
@@ -129,51 +130,77 @@ func (s *Scheduler) updateDemand(v *vertex, target *model.Target) (isNeeded bool
 	return true
 }
 
-// resolveInput tells the waiters of input that it is built or has failed, or else makes sure that it has a want.
-func (s *Scheduler) resolveInput(input *vertex) error {
+// resolveInput tells the waiters of input that it is usable or has failed, or else makes sure that it has a want.
+func (s *wantScheduler) resolveInput(input *vertex) error {
 	wants, isLocal := s.state.InputWants(input.name), partition.Realm(input.name) == s.state.Realm
 	if !isLocal && len(wants) > 0 {
-		s.requestRemoteInput(input, wants)
-		return nil
+		return s.requestRemoteInput(input, wants)
 	}
-	switch head, err := s.readHead(input.name); {
-	case err != nil && !model.IsUnreadable(err):
+	s.lineage.refreshMirrors(0)
+	status, err := s.lineage.EvaluatePartition(input.name)
+	if err != nil && !model.IsUnreadable(err) {
 		return err
-	case head.State == api.PartitionBuilt || api.CodeOf(err) == api.CodeUnknownRealm:
-		s.releaseWaiters(input)
-	case len(wants) == 0:
+	}
+	if isUnknown := api.CodeOf(err) == api.CodeUnknownRealm; status.IsUsable() || isUnknown {
+		if err := s.releaseWaiters(input, &status); err != nil {
+			return err
+		}
+	}
+	switch {
+	case len(input.waiters) == 0 || len(wants) > 0:
+	case !isLocal && status.HasInstance() && status.IsInvalid && s.isAnsweredBy(input, status.Instance.RunID):
+		// Its owner has yet to learn that the instance is invalid, and would give the same answer again.
+		s.staleWaiters.push(newPartitionKey(input.name))
+	default:
 		return s.requestInput(input, isLocal)
 	}
 	return nil
 }
 
+// isAnsweredBy reports whether the owner of input has answered with the run runID since the wants of all waiters.
+func (s *wantScheduler) isAnsweredBy(input *vertex, runID string) bool {
+	answer := s.state.FindInputAnswer(input.name)
+	for waiter := range input.waiters {
+		if waiter.required.position > answer.Position {
+			return false
+		}
+	}
+	return answer.RunID == runID && !s.topology.IsClosed(partition.Realm(input.name))
+}
+
 // requestInput creates the want for input, unless a waiter has yet to act on the failure of the last one.
-func (s *Scheduler) requestInput(input *vertex, isLocal bool) error {
+func (s *wantScheduler) requestInput(input *vertex, isLocal bool) error {
 	switch hasFailed, err := s.reportFailure(input); {
 	case hasFailed || err != nil:
 		return err
 	case isLocal:
 		rank := *input.inherited.rank
 		rank.Ancestors = []string{input.inherited.parent.name}
-		s.createInputWant(input.name, &rank, nil)
-	default:
-		s.requestRemoteInput(input, nil)
+		_, err := s.createInputWant(input, &rank, nil)
+		return err
 	}
-	return nil
+	return s.requestRemoteInput(input, nil)
 }
 
-func (s *Scheduler) releaseWaiters(input *vertex) {
+// releaseWaiters removes the edges from the waiters for which the input with status suffices.
+func (s *wantScheduler) releaseWaiters(input *vertex, status *model.Status) error {
 	s.budget -= len(input.waiters) / edgesPerUnit
 	for waiter := range input.waiters {
+		if _, isOutdated, err := s.coverInput(input.name, status, waiter.required); err != nil {
+			return err
+		} else if isOutdated {
+			continue
+		}
 		waiter.removeEdge(input)
 		if len(waiter.missing) == 0 {
 			s.enqueue(waiter)
 		}
 	}
+	return nil
 }
 
 // reportFailure enqueues the waiters that were waiting when input failed, and reports whether there is one.
-func (s *Scheduler) reportFailure(input *vertex) (found bool, _ error) {
+func (s *wantScheduler) reportFailure(input *vertex) (found bool, _ error) {
 	if _, hasFailed := s.state.InputFailures[input.name]; !hasFailed {
 		return false, nil
 	}
@@ -189,33 +216,45 @@ func (s *Scheduler) reportFailure(input *vertex) (found bool, _ error) {
 	return found, nil
 }
 
-func (s *Scheduler) createInputWant(name string, rank, sentRank *model.Rank) *model.Batch {
-	batch := s.addDecision(newPartitionKey(name))
-	batch.CreateRedactedWant(model.GeneratedIDPrefix+"input:"+s.generateID(), model.WantCreated{Partition: name, Source: model.SourceInput, Priority: rank.Priority, InheritedRank: rank}, sentRank)
-	return batch
+func (s *wantScheduler) createInputWant(input *vertex, rank, sentRank *model.Rank) (_ *model.Batch, err error) {
+	created := model.WantCreated{Partition: input.name, Source: model.SourceInput, Priority: rank.Priority, InheritedRank: rank}
+	if partition.Realm(input.name) != s.state.Realm {
+		created.SearchedPosition = s.searcher.findSearchedPosition()
+	}
+	needsConfirmation := false
+	for waiter := range input.waiters {
+		created.NeedsCurrent = created.NeedsCurrent || waiter.required.needsCurrent
+		needsConfirmation = needsConfirmation || waiter.required.confirmedPosition > 0
+	}
+	created.SkipsConfirmation = created.NeedsCurrent && !needsConfirmation
+	if parent := s.state.Targets[input.inherited.parent.name]; hasWants(parent) {
+		created.Tick, err = s.findTick(parent.Wants[0], s.lineage.ReadHead)
+	}
+	batch := s.addDecision(newPartitionKey(input.name))
+	batch.CreateRedactedWant(model.GeneratedIDPrefix+"input:"+s.generateID(), created, sentRank)
+	return batch, err
 }
 
 // requestRemoteInput replaces wants unless one has the current demand, which its owner learns only from the want.
-func (s *Scheduler) requestRemoteInput(input *vertex, wants []*model.Want) {
+func (s *wantScheduler) requestRemoteInput(input *vertex, wants []*model.Want) error {
 	if slices.ContainsFunc(wants, func(want *model.Want) bool {
 		rank := want.ComputeRank(0)
 		return compareDemands(demand{rank: rank, crossings: rank.CountCrossings()}, input.inherited) == 0
 	}) {
-		return
+		return nil
 	}
 	ancestors := input.listAncestors()
-	redactedName := redactPartition(input.name)
-	if start := slices.IndexFunc(ancestors, func(name string) bool { return name == input.name || name == redactedName }); start >= 0 {
-		ancestors[start] = input.name
-		input.inherited.parent.cycle = ancestors[start:]
+	if cycle := s.findRemoteCycle(ancestors, input.name); cycle != nil {
+		input.inherited.parent.cycle = cycle
 		s.enqueue(input.inherited.parent)
-		return
+		return nil
 	}
 	rank := *input.inherited.rank
 	rank.SetAncestors(ancestors, input.inherited.crossings)
 	// The new want comes first, so that the input keeps its run and its count of attempts.
-	batch := s.createInputWant(input.name, &rank, s.redactRank(rank, partition.Realm(input.name)))
+	batch, err := s.createInputWant(input, &rank, s.redactRank(rank, partition.Realm(input.name)))
 	cancelInputWants(batch, wants, "replaced by a want with another rank")
+	return err
 }
 
 func cancelInputWants(batch *model.Batch, wants []*model.Want, message string) {
@@ -226,14 +265,20 @@ func cancelInputWants(batch *model.Batch, wants []*model.Want, message string) {
 
 // cancelUnneededInput cancels the want for an input that nothing waits for. It is called only while no partition
 // is pending or unresolved: any of those may turn out to wait for the input, which must then keep its run.
-func (s *Scheduler) cancelUnneededInput(name string) {
+func (s *wantScheduler) cancelUnneededInput(name string) {
 	key, wants := newPartitionKey(name), s.state.InputWants(name)
 	input := s.vertices[name]
 	if len(wants) == 0 || input != nil && len(input.waiters) > 0 || s.decided[key] || s.isDelayed(key) {
 		return
 	}
 	s.budget -= evaluationCost + len(wants)
-	cancelInputWants(s.addDecision(key), wants, "no partition needs this input any more")
+	batch := s.addDecision(key)
+	// A want that is still open directly after its run was waiting for a check, which its consumers make too.
+	if head, err := s.lineage.ReadHead(name); err == nil && partition.Realm(name) == s.state.Realm && head.State == api.PartitionBuilt && head.Position > wants[0].Position {
+		batch.EndWant(wants[0].ID, model.WantOutcome{State: api.WantSatisfied, RunID: head.RunID, Superseded: true})
+	} else {
+		cancelInputWants(batch, wants, "no partition needs this input any more")
+	}
 	if input != nil && input.computeDemand(s.state.Targets[name]).rank == nil {
 		// Its own inputs follow in the same round, so the cancel of a chain does not take one round per partition.
 		s.setMissing(input, nil)

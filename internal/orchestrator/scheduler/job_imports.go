@@ -11,12 +11,12 @@ import (
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
 
-func (s *Scheduler) isTrusted(origin string) bool {
+func (s *importScheduler) isTrusted(origin string) bool {
 	return origin == s.state.Realm || api.MatchRealm(s.config.TrustedRealms, origin)
 }
 
 // deleteUntrustedJobs reports whether the State has jobs from a realm that is no longer trusted.
-func (s *Scheduler) deleteUntrustedJobs() (found bool) {
+func (s *importScheduler) deleteUntrustedJobs() (found bool) {
 	for _, key := range slices.Sorted(maps.Keys(s.state.Jobs)) {
 		if s.isTrusted(s.state.Jobs[key].Info.Realm) {
 			continue
@@ -30,7 +30,7 @@ func (s *Scheduler) deleteUntrustedJobs() (found bool) {
 }
 
 // importJobs makes the imported jobs of origin equal to those of its latest catalog that apply here.
-func (s *Scheduler) importJobs(key model.Key, origin string) (changesJobs bool, err error) {
+func (s *importScheduler) importJobs(key model.Key, origin string) (changesJobs bool, err error) {
 	if !s.isTrusted(origin) {
 		return false, nil
 	}
@@ -61,7 +61,7 @@ func (s *Scheduler) importJobs(key model.Key, origin string) (changesJobs bool, 
 
 // readExactVersion is a model.Reader for the versions that a catalog lists. A job that has
 // become exported can arrive after the catalog, and a backward read would then return an earlier version.
-func (s *Scheduler) readExactVersion(request api.ReadStreamRequest) (api.StreamPage, error) {
+func (s *importScheduler) readExactVersion(request api.ReadStreamRequest) (api.StreamPage, error) {
 	page, err := s.environment.Reader(request)
 	if err == nil && page.LastVersion < request.ResolveFrom() {
 		err = api.Errorf(api.CodePermissionDenied, "version %d of stream %q has not been exported yet", request.ResolveFrom(), request.Stream)
@@ -70,7 +70,7 @@ func (s *Scheduler) readExactVersion(request api.ReadStreamRequest) (api.StreamP
 }
 
 // listJobChanges returns the event to append to each local job stream, by its NAME.
-func (s *Scheduler) listJobChanges(origin string, catalogEvent api.Event) (map[string]api.NewEvent, error) {
+func (s *importScheduler) listJobChanges(origin string, catalogEvent api.Event) (map[string]api.NewEvent, error) {
 	catalog, err := model.Decode[model.CatalogPublished](catalogEvent)
 	if err != nil {
 		model.ReportMalformed(catalogEvent, err)
@@ -83,17 +83,21 @@ func (s *Scheduler) listJobChanges(origin string, catalogEvent api.Event) (map[s
 			changes[jobKey] = api.NewEvent{Type: model.TypeJobDeleted, Data: model.Encode(model.Empty{})}
 		}
 	}
-	for _, job := range published {
-		if !job.Spec.AppliesTo(origin, s.state.Realm) {
-			continue
-		}
-		if job.Spec.NeedsFormatV2() && s.topology.FormatVersion < format.V2 {
-			slog.Warn("skipped a job that needs format version 2; upgrade every node of this realm", "job", job.Info.Name, "publisher", origin)
-			continue
-		}
+	for _, job := range published.SelectForRealm(s.state.Realm) {
 		jobKey := model.ImportedID(origin, job.Info.Name)
+		if s.topology.FormatVersion < format.V3 {
+			if job.Spec.NeedsFormatV3() {
+				slog.Warn("skipped a definition that needs format version 3; upgrade every node of this realm",
+					"job", job.Info.Name, "publisher", origin)
+				delete(changes, jobKey)
+				continue
+			}
+			job.Info.Secrets = nil
+		}
+		// An import at format version 2 has dropped the secrets.
 		current := s.state.Jobs[jobKey]
-		if current != nil && current.Info.Version == job.Info.Version && current.Info.UpdatedAt.Equal(job.Info.UpdatedAt) {
+		if current != nil && current.Info.Version == job.Info.Version && current.Info.UpdatedAt.Equal(job.Info.UpdatedAt) &&
+			slices.Equal(current.Info.Secrets, job.Info.Secrets) {
 			delete(changes, jobKey)
 			continue
 		}
@@ -112,9 +116,11 @@ func (s *Scheduler) listJobChanges(origin string, catalogEvent api.Event) (map[s
 }
 
 // findSkippedRebuildRequest reports whether a definition after imported and before the version end has a request that imported lacks.
-func (s *Scheduler) findSkippedRebuildRequest(imported *api.JobInfo, end api.Version) (found bool, err error) {
+func (s *importScheduler) findSkippedRebuildRequest(imported *api.JobInfo, end api.Version) (found bool, err error) {
 	err = s.environment.Reader.VisitEvents(model.KindJob.Stream(imported.Realm, imported.Name), imported.Version+1, func(event api.Event) (bool, error) {
-		if defined, err := model.Decode[model.JobDefined](event); err == nil && event.Version < end && defined.RebuildRequested {
+		defined, err := model.Decode[model.JobDefined](event)
+		isOtherCanary := len(defined.CanaryRealms) > 0 && !api.MatchRealm(defined.CanaryRealms, s.state.Realm)
+		if err == nil && event.Version < end && defined.RebuildRequested && !isOtherCanary {
 			found = !imported.RebuildRequested || model.NewJobInfo(defined, imported.Realm, event.Version).CodeVersion != imported.CodeVersion
 		}
 		return !found && event.Version < end, nil
@@ -123,7 +129,7 @@ func (s *Scheduler) findSkippedRebuildRequest(imported *api.JobInfo, end api.Ver
 }
 
 // checkCodeArrival delays the import of job until its code is in the mirror. If the link fails meanwhile, the previous definition stays in use.
-func (s *Scheduler) checkCodeArrival(job *api.JobInfo) error {
+func (s *importScheduler) checkCodeArrival(job *api.JobInfo) error {
 	if job.CodeHash == "" {
 		return nil
 	}
@@ -137,25 +143,13 @@ func (s *Scheduler) checkCodeArrival(job *api.JobInfo) error {
 
 // checkMissedTicks delays the import of next, as checkCodeArrival does, while the schedule that it replaces has ticks to fire.
 // A new schedule starts at its import. A schedule that cannot fire for another reason than the clock delays nothing.
-func (s *Scheduler) checkMissedTicks(current, next *model.Job) error {
+func (s *importScheduler) checkMissedTicks(current, next *model.Job) error {
 	if current.Spec.Ticks == nil || next.Info.Schedule == nil || current.HasSameTicks(next) || !slices.Contains(s.state.ActiveJobs(), current) {
 		return nil
 	}
-	canFire := s.retraction == nil && !s.isDelayed(model.Key{Kind: model.KindSchedule, Name: current.Key}) && s.countOpen(model.KindWant) < model.MaxOpenWants
+	canFire := !s.ticks.isRepairing() && !s.isDelayed(model.Key{Kind: model.KindSchedule, Name: current.Key}) && s.countOpen(model.KindWant) < model.MaxOpenWants
 	if tick := current.Spec.Ticks.FindNext(s.state.LastTicks[current.Key]); !canFire || tick.IsZero() || s.environment.RealmTime.Sub(tick) <= time.Second {
 		return nil
 	}
 	return api.Errorf(api.CodePermissionDenied, "job %q has ticks of its previous schedule to fire", current.Info.Name)
-}
-
-// setTopology clears comparedCatalogs when the format version changes, so that jobs that needed the new version are imported.
-// A change of the mirrored or retired realms changes the inputs that a realm pattern matches, so every partition is resolved again.
-func (s *Scheduler) setTopology(topology model.Topology) {
-	if topology.FormatVersion != s.topology.FormatVersion {
-		clear(s.comparedCatalogs)
-	}
-	if !slices.Equal(topology.Closed, s.topology.Closed) || !maps.EqualFunc(topology.Statuses, s.topology.Statuses, func(current, previous api.MirrorStatus) bool { return current.Retired == previous.Retired }) {
-		s.hasJobChange, s.retiredBackfills, s.retirementScan = true, backfillScan{}, retirementScan{}
-	}
-	s.topology = topology
 }

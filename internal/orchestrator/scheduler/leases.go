@@ -17,8 +17,10 @@ const (
 	maxStartTimeout = 10 * time.Second
 )
 
-// leaseTracker drives the lease clock that is described at model.Run.
-type leaseTracker struct {
+// leaseScheduler drives the lease clock that is described at model.Run, and ends the runs and workers that miss it.
+type leaseScheduler struct {
+	*schedulerCore
+	renewals *renewalTracker
 	// clockStart is the monotonic time from which the next tick counts.
 	clockStart time.Duration
 	// clockDelay doubles up to the clock interval, so that even a scheduler that
@@ -32,19 +34,15 @@ type leaseTracker struct {
 	probeTimes map[string]time.Duration
 }
 
-func (s *Scheduler) computeClockInterval() time.Duration {
-	return s.config.LeaseTimeout / clockTicksPerLease
-}
-
-func (s *Scheduler) planLeases() {
+func (s *leaseScheduler) planLeases() {
 	s.advanceLeaseClock()
 	s.updateOverdueRuns()
-	s.leases.unresponsiveWorkers = make(map[string]bool)
+	s.unresponsiveWorkers = make(map[string]bool)
 	lostWorkers := make(map[string]bool)
-	for _, run := range s.leases.overdue {
+	for _, run := range s.overdue {
 		isOrphaned := s.isOrphaned(run)
 		if !isOrphaned {
-			s.leases.unresponsiveWorkers[run.Worker] = true
+			s.unresponsiveWorkers[run.Worker] = true
 		}
 		key := model.Key{Kind: model.KindRun, Name: run.ID}
 		if run.HeartbeatAge < s.computeHeartbeatTimeout(run) || len(s.decisions) >= maxRoundDecisions {
@@ -61,55 +59,48 @@ func (s *Scheduler) planLeases() {
 	}
 }
 
-// revokeRun adds the decision that ends run, if its stream has the expected version.
-func (s *Scheduler) revokeRun(key model.Key, run *model.Run, expected api.Version, outcome model.RunOutcome) (*model.Batch, error) {
-	batch := s.addDecision(key)
-	batch.RevokeRun(run.ID, &run.RunScheduled, expected, outcome)
-	return batch, batch.OmitSealedStreams(s.environment.Reader, &run.RunScheduled)
-}
-
-func (s *Scheduler) advanceLeaseClock() {
+func (s *leaseScheduler) advanceLeaseClock() {
 	if len(s.state.Runs)+len(s.state.RevokedRuns) == 0 {
-		s.leases.clockStart = s.environment.Monotonic
+		s.clockStart = s.environment.Monotonic
 		return
 	}
-	elapsed := s.environment.Monotonic - s.leases.clockStart
-	delay := max(s.leases.clockDelay, s.PollInterval()/2)
+	elapsed := s.environment.Monotonic - s.clockStart
+	delay := max(s.clockDelay, s.PollInterval()/2)
 	if elapsed < delay || s.isDelayed(clockKey) {
 		return
 	}
-	s.leases.clockDelay = min(2*delay, s.computeClockInterval())
+	s.clockDelay = min(2*delay, s.computeClockInterval())
 	// A longer gap means that this process was paused or that the store refused appends.
 	advanced := model.LeaseClockAdvanced{Elapsed: api.Duration(min(elapsed, delay+s.PollInterval()).Truncate(time.Millisecond))}
 	s.addDecision(clockKey).Add(model.ClockStream(s.state.Realm), api.AnyVersion, model.TypeLeaseClockAdvanced, advanced)
 }
 
-func (s *Scheduler) updateOverdueRuns() {
-	if !s.leases.needsScan {
-		s.leases.overdue = slices.DeleteFunc(s.leases.overdue, func(run *model.Run) bool { return !s.isOverdue(run) })
+func (s *leaseScheduler) updateOverdueRuns() {
+	if !s.needsScan {
+		s.overdue = slices.DeleteFunc(s.overdue, func(run *model.Run) bool { return !s.isOverdue(run) })
 		return
 	}
-	s.leases.needsScan, s.leases.overdue = false, nil
+	s.needsScan, s.overdue = false, nil
 	for _, run := range s.state.Runs {
 		if s.isOverdue(run) {
-			s.leases.overdue = append(s.leases.overdue, run)
+			s.overdue = append(s.overdue, run)
 		}
 	}
-	slices.SortFunc(s.leases.overdue, func(first, second *model.Run) int { return cmp.Compare(first.Position, second.Position) })
+	slices.SortFunc(s.overdue, func(first, second *model.Run) int { return cmp.Compare(first.Position, second.Position) })
 }
 
 // isOverdue reports whether run is live and halfway to its expiry.
-func (s *Scheduler) isOverdue(run *model.Run) bool {
+func (s *leaseScheduler) isOverdue(run *model.Run) bool {
 	return s.state.Runs[run.ID] == run && run.HeartbeatAge >= s.computeHeartbeatTimeout(run)/2
 }
 
 // isOrphaned reports whether the worker process that run was given to has stopped, been lost or been replaced.
-func (s *Scheduler) isOrphaned(run *model.Run) bool {
+func (s *leaseScheduler) isOrphaned(run *model.Run) bool {
 	worker := s.state.Workers[run.Worker]
 	return worker.Nonce != run.WorkerNonce || worker.State != api.WorkerReady
 }
 
-func (s *Scheduler) computeHeartbeatTimeout(run *model.Run) time.Duration {
+func (s *leaseScheduler) computeHeartbeatTimeout(run *model.Run) time.Duration {
 	switch {
 	case run.Version > 0:
 		return time.Duration(run.LeaseTimeout)

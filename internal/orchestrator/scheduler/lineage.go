@@ -2,87 +2,180 @@ package scheduler
 
 import (
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
+	"github.com/kolvana/realmlog/internal/orchestrator/partition"
 )
 
 const (
-	// maxRoundLineageReads bounds the instances that the lineage checks of one round read.
-	maxRoundLineageReads = 1000
-	// maxLineageResults bounds the results that are kept while no check is in progress.
-	maxLineageResults = 50_000
+	// maxRoundLineageReads bounds the reads of the model.Evaluator in one phase of a round.
+	maxRoundLineageReads = 4096
+	// minLineageSizeLimit is the model.Evaluator.Size of about 30,000 partitions.
+	minLineageSizeLimit = 500_000
+	// maxMirrorChanges is the count of changes of a mirror above which all its records are read again.
+	maxMirrorChanges = 1000
 )
 
-// taintBarrier delays the partitions that a taint can reach.
-type taintBarrier struct {
-	// check is nil after a change of the taints.
-	check *model.LineageCheck
-	// relaxedCheck has AcceptsReplaced, and is replaced together with check.
-	relaxedCheck *model.LineageCheck
-	// blocked are examined again after such a change, and unfinished in the next round.
+// lineageTracker keeps the memoized results of a model.Evaluator equal to those that it would compute anew.
+// The State reports each local change, and refreshMirrors reads those of other realms.
+type lineageTracker struct {
+	*model.Evaluator
+	core        *schedulerCore
+	retirements retirementRecorder
+	// hasOutdatedFacts is true after a change of the taints, the jobs or the retirements.
+	hasOutdatedFacts bool
+	// changeRequests continue, by origin, the read of the changes of its partitions.
+	changeRequests map[string]api.ReadEventsRequest
+	// mirrorVersions has, by origin, a version of its mirror that its records include.
+	mirrorVersions map[string]event.MirrorVersion
+	// refreshedPosition is that of the State at the last refreshMirrors. It is 0 if another one is due.
+	refreshedPosition api.Position
+	// sizeLimit follows the size of the first evaluation after a reset, so that a large lineage stays in memory.
+	sizeLimit   int
+	isRefilling bool
+	// isIncomplete is true if an evaluation has used the budget of this round.
+	isIncomplete bool
+	// blocked are examined again after a change of the facts, and unfinished in the next round.
 	blocked, unfinished keyQueue
 }
 
-func (s *Scheduler) resumeLineageChecks(isPollDue bool) {
-	barrier := &s.barrier
-	if isPollDue && barrier.check != nil && (barrier.check.IsTimeDependent() || barrier.relaxedCheck.IsTimeDependent()) && barrier.unfinished.Len() == 0 {
-		barrier.check = nil
-	}
-	for barrier.check == nil && barrier.blocked.Len() > 0 {
-		s.markDirty(barrier.blocked.pop())
-	}
-	if barrier.check == nil || barrier.unfinished.Len() == 0 && max(barrier.check.CountResults(), barrier.relaxedCheck.CountResults()) > maxLineageResults {
-		barrier.check = s.state.NewLineageCheck()
-		barrier.check.AwaitsReplacement = s.awaitsReplacement
-		barrier.relaxedCheck = s.state.NewLineageCheck()
-		barrier.relaxedCheck.AwaitsReplacement = s.awaitsReplacement
-		// A closed realm rebuilds nothing, so what is built from its outdated instances would stay so.
-		barrier.relaxedCheck.AcceptsReplaced = func(owner string) bool { return !s.topology.IsClosed(owner) }
-	}
-	barrier.check.Budget, barrier.relaxedCheck.Budget = maxRoundLineageReads, maxRoundLineageReads
-	for barrier.unfinished.Len() > 0 {
-		s.markDirty(barrier.unfinished.pop())
-	}
+func newLineageTracker(core *schedulerCore) *lineageTracker {
+	tracker := &lineageTracker{core: core, sizeLimit: minLineageSizeLimit}
+	tracker.reset()
+	return tracker
 }
 
-// checkLineage reports whether a taint can reach a partition that is built or has all inputs. If that
-// is so, or if the check is not complete, the partition is examined again later.
-func (s *Scheduler) checkLineage(name string, resolution model.Resolution) (isBlocked, isComplete bool, err error) {
-	return s.runLineageCheck(s.barrier.check, name, resolution)
+func (l *lineageTracker) reset() {
+	l.Evaluator = model.NewEvaluator(l.newFacts(), l.core.readPastInvalidations, 0)
+	l.changeRequests = make(map[string]api.ReadEventsRequest)
+	l.mirrorVersions = make(map[string]event.MirrorVersion)
+	l.isRefilling = true
 }
 
-// acceptsOutdatedLineage reports whether a partition that checkLineage has blocked can serve its wants without model.Want.NeedsCurrentInstance.
-// That is so if its ancestors are merely replaced, as after a late event. It is rebuilt once the other realm has applied that.
-func (s *Scheduler) acceptsOutdatedLineage(name string, resolution model.Resolution) (bool, error) {
-	target := s.state.Targets[name]
-	if target.AwaitsCurrentInputs || !slices.ContainsFunc(target.Wants, func(want *model.Want) bool { return !want.NeedsCurrentInstance() }) {
-		return false, nil
+// startRound moves the partitions that can continue to the dirty ones. It precedes every evaluation of a round.
+func (l *lineageTracker) startRound() {
+	dirty, state := &l.core.dirty, l.core.state
+	if l.isRefilling {
+		l.sizeLimit = max(minLineageSizeLimit, 2*l.Size())
+		l.isRefilling = l.isIncomplete
 	}
-	isBlocked, _, err := s.runLineageCheck(s.barrier.relaxedCheck, name, resolution)
-	return !isBlocked && err == nil, err
-}
-
-// satisfyWantsFromOutdatedLineage satisfies the wants for which acceptsOutdatedLineage holds.
-func (s *Scheduler) satisfyWantsFromOutdatedLineage(name, runID string) {
-	endedCount := 0
-	for _, want := range s.state.Targets[name].Wants {
-		if !want.NeedsCurrentInstance() && endedCount < maxRoundDecisions {
-			s.endWant(s.addJobDecision(newPartitionKey(name)), want, model.WantOutcome{State: api.WantSatisfied, RunID: runID})
-			endedCount++
+	if !l.isIncomplete && l.Size() > l.sizeLimit {
+		l.reset()
+	}
+	l.isIncomplete = false
+	l.unfinished.moveTo(dirty)
+	if !l.hasOutdatedFacts {
+		return
+	}
+	l.hasOutdatedFacts = false
+	l.SetFacts(l.newFacts())
+	l.blocked.moveTo(dirty)
+	if l.HasLocalTaints() {
+		return
+	}
+	// The steps of a local taint cancel the runs that it reaches in this realm, but not those that it reaches through another.
+	for _, run := range model.SortByCreation(state.Runs) {
+		if len(run.Inputs) > 0 && run.CheckedPosition < state.LastTaintPosition {
+			dirty.push(newPartitionKey(run.Partition))
 		}
 	}
 }
 
-func (s *Scheduler) runLineageCheck(check *model.LineageCheck, name string, resolution model.Resolution) (isBlocked, isComplete bool, err error) {
-	blocker, err := check.CheckResolution(s.readPastInvalidations, name, resolution)
-	if errors.Is(err, model.ErrBudgetExhausted) {
-		s.barrier.unfinished.push(newPartitionKey(name))
-		return true, false, nil
+// isExhausted reports whether err has ended an evaluation that the next round continues.
+func (l *lineageTracker) isExhausted(err error) bool {
+	isExhausted := errors.Is(err, model.ErrBudgetExhausted)
+	l.isIncomplete = l.isIncomplete || isExhausted
+	return isExhausted
+}
+
+// refreshMirrors makes the results include what the mirrors had received when the State was at required, and at the last poll.
+func (l *lineageTracker) refreshMirrors(required api.Position) {
+	prefetcher := l.core.environment.Prefetcher
+	if prefetcher != nil {
+		prefetcher.RequirePosition(required)
 	}
-	if blocker != "" {
-		s.barrier.blocked.push(newPartitionKey(name))
+	if l.refreshedPosition >= max(required, 1) {
+		return
 	}
-	return blocker != "", true, err
+	l.refreshedPosition = l.core.state.Position
+	l.ForgetUnreadable()
+	for _, origin := range l.core.topology.Mirrored {
+		if prefetcher == nil {
+			l.refreshLocalMirror(origin)
+			continue
+		}
+		visible, currentUntil := prefetcher.DescribeMirror(origin)
+		l.refreshedPosition = min(l.refreshedPosition, currentUntil)
+		switch previous, isKnown := l.mirrorVersions[origin]; {
+		case isKnown && previous == visible.MirrorVersion && currentUntil >= required:
+		case previous.HistoryNumber != visible.HistoryNumber:
+			// A record can be later than the cursor of the changes, and no change reports that a fork has removed it.
+			l.ForgetRealm(origin)
+			delete(l.changeRequests, origin)
+		case visible.IsLocal:
+			l.refreshLocalMirror(origin)
+		default:
+			l.ForgetRealm(origin)
+		}
+		l.mirrorVersions[origin] = visible.MirrorVersion
+	}
+}
+
+func (l *lineageTracker) refreshLocalMirror(origin string) {
+	if l.HasRecordsOf(origin) && !l.forgetChanges(origin) {
+		l.ForgetRealm(origin)
+		l.skipChanges(origin)
+	}
+}
+
+// forgetChanges reports whether it has read every change of origin since the last call.
+func (l *lineageTracker) forgetChanges(origin string) (isComplete bool) {
+	request, found := l.changeRequests[origin]
+	if !found {
+		return false
+	}
+	page, err := l.core.environment.ReadEvents(request)
+	if err != nil || !page.End {
+		return false
+	}
+	for _, event := range page.Events {
+		if event.Type == model.TypeCatalogPublished {
+			l.ForgetRealm(origin)
+			break
+		}
+		_, path := model.SplitStream(event.Stream)
+		l.Forget(origin + "/" + path)
+	}
+	request.After = max(request.After, page.Cursor)
+	l.changeRequests[origin] = request
+	return true
+}
+
+// skipChanges makes forgetChanges continue at the end of the mirror of origin.
+func (l *lineageTracker) skipChanges(origin string) {
+	delete(l.changeRequests, origin)
+	page, err := l.core.environment.ReadEvents(api.ReadEventsRequest{Realm: origin, Backward: true, Limit: 1, Stale: true})
+	if err != nil || len(page.Events) == 0 {
+		return
+	}
+	types := append(slices.Sorted(maps.Values(model.PartitionTypes)), model.TypePartitionStale, model.TypeCatalogPublished)
+	l.changeRequests[origin] = api.ReadEventsRequest{
+		Realm: origin, After: page.Events[0].Cursor, History: page.History, Limit: maxMirrorChanges, Stale: true,
+		Filter: api.Filter{StreamPrefix: model.StreamPrefix(origin), Types: types},
+	}
+}
+
+func (l *lineageTracker) newFacts() model.Facts {
+	facts := l.core.state.NewFacts()
+	facts.MayHaveMark = func(name string) bool {
+		return l.core.state.LastStalePosition > 0 || partition.Realm(name) != l.core.state.Realm
+	}
+	facts.LacksOutput = l.core.demandOutput
+	facts.ReadUndoneRetirements = l.retirements.getUndone
+	facts.FindImport = func(stream string) (model.ImportCursor, error) { return l.core.state.Imports[stream], nil }
+	return facts
 }

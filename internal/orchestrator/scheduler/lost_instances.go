@@ -38,7 +38,7 @@ type audit struct {
 }
 
 // auditHistory advances the audit of origin, and reports whether it has ended.
-func (s *Scheduler) auditHistory(key model.Key, origin string) (hasEnded bool, err error) {
+func (s *importScheduler) auditHistory(key model.Key, origin string) (hasEnded bool, err error) {
 	_, history, err := s.environment.Reader.ReadImportCursor(model.HistoryStream(origin), api.StreamEnd)
 	if history == nil {
 		err = model.IgnoreLost(err)
@@ -66,7 +66,7 @@ func (s *Scheduler) auditHistory(key model.Key, origin string) (hasEnded bool, e
 	return current.hasEnded, err
 }
 
-func (s *Scheduler) advanceAudit(key model.Key, origin string, current *audit) error {
+func (s *importScheduler) advanceAudit(key model.Key, origin string, current *audit) error {
 	if s.auditedCount >= maxAuditStepInstances {
 		return nil
 	}
@@ -112,7 +112,7 @@ func (s *Scheduler) advanceAudit(key model.Key, origin string, current *audit) e
 
 // listNextInputs returns the next instances of origin that runs have read, and advances progress past them. Live
 // runs come first, because one that succeeds later can add a consumer stream before progress.lastStream.
-func (s *Scheduler) listNextInputs(origin string, progress *audit) ([]model.Input, error) {
+func (s *importScheduler) listNextInputs(origin string, progress *audit) ([]model.Input, error) {
 	page, err := s.environment.ListStreams(api.ListStreamsRequest{
 		Prefix: model.KindConsumer.Stream(s.state.Realm, model.NewRunID(origin, "")), After: progress.lastStream, Limit: maxAuditStepInstances, Stale: true,
 	})
@@ -144,7 +144,7 @@ func (s *Scheduler) listNextInputs(origin string, progress *audit) ([]model.Inpu
 }
 
 // addInputsOfFirstConsumer finds the partition and version of the run runID, which its consumer stream does not have.
-func (s *Scheduler) addInputsOfFirstConsumer(inputsByRunID map[string]model.Input, runID string) error {
+func (s *importScheduler) addInputsOfFirstConsumer(inputsByRunID map[string]model.Input, runID string) error {
 	return s.environment.Reader.VisitConsumers(s.state.Realm, runID, 0, func(consumer api.Instance, _ api.Version) (bool, error) {
 		inputs, err := s.environment.Reader.ReadInputs(consumer)
 		if err != nil && !model.IsUnreadable(err) {
@@ -160,7 +160,7 @@ func (s *Scheduler) addInputsOfFirstConsumer(inputsByRunID map[string]model.Inpu
 }
 
 // listLostInstances returns those of inputs that the mirror of origin does not have.
-func (s *Scheduler) listLostInstances(origin string, inputs []model.Input) (lost []api.Instance, hasSkipped bool, _ error) {
+func (s *importScheduler) listLostInstances(origin string, inputs []model.Input) (lost []api.Instance, hasSkipped bool, _ error) {
 	var hidden []string
 	var exportErr error
 	isVisited := make(map[api.Instance]bool)

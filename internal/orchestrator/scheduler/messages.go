@@ -14,7 +14,7 @@ import (
 
 // importMessage adds the effect of one event of another realm's outbox. Doing so twice has no further effect.
 // A want or taint fails with the message refusal, unless that is empty.
-func (s *Scheduler) importMessage(batch *model.Batch, event api.Event, refusal string) error {
+func (s *importScheduler) importMessage(batch *model.Batch, event api.Event, refusal string) error {
 	origin, _ := api.SplitStream(event.Stream)
 	message, err := model.Decode[model.Message](event)
 	if err == nil {
@@ -31,27 +31,30 @@ func (s *Scheduler) importMessage(batch *model.Batch, event api.Event, refusal s
 		return s.importWant(batch, newRequest(model.KindWant, message.Want.Partition), s.convertRemoteWant(origin, *message.Want, event.Time), refusal)
 	case message.Taint != nil:
 		message.Taint.Instances, message.Taint.RequestedAt = nil, event.Time
+		message.Taint.ConfirmedPosition = 0
+		message.Taint.Ticks = message.Taint.Ticks.SentBy(origin)
+		if s.topology.FormatVersion < format.V3 {
+			message.Taint.Ticks = nil
+		}
 		_, err = s.createOnce(batch, newRequest(model.KindTaint, message.Taint.Partition), func(id string) { s.admitTaint(batch, id, *message.Taint, refusal) })
 	case message.Backfill != nil:
-		message.Backfill.RequestedAt, message.Backfill.BacklogEnd = event.Time, s.getBacklogEnd(origin)
+		message.Backfill.RequestedAt, message.Backfill.BacklogEnd = event.Time, s.topology.Statuses[origin].SourcePosition
 		_, err = s.createOnce(batch, newRequest(model.KindBackfill, message.Backfill.Partition), func(id string) { s.admitBackfill(batch, id, *message.Backfill) })
 	case message.CancelWant != nil:
 		err = s.importWantCancel(batch, origin, message)
 	case message.WantDeadline != nil:
 		err = s.importWantDeadline(batch, origin, message)
+	case message.Command != nil:
+		err = s.importCommand(batch, origin, message.ID, *message.Command)
 	case message.CancelBackfill:
 		err = s.importBackfillCancel(batch, origin, message.ID)
-	case message.ReservedInputs != nil:
-		s.importReservation(event, origin, message.ReservedInputs)
-	case message.Ancestors != nil:
-		s.importAncestors(batch, event, origin, message)
 	case message.WantOutcome != nil:
 		err = s.importWantOutcome(batch, origin, model.TrimReusePrefix(message.ID), *message.WantOutcome)
 	}
 	return err
 }
 
-func (s *Scheduler) validateMessage(message model.Message) (err error) {
+func (s *importScheduler) validateMessage(message model.Message) (err error) {
 	partitions := s.state.Realm
 	switch {
 	case message.Want != nil:
@@ -59,13 +62,12 @@ func (s *Scheduler) validateMessage(message model.Message) (err error) {
 	case message.Taint != nil:
 		partitions = message.Taint.Partition
 		_, err = message.Taint.ParseRoots()
-		if message.Taint.EarlyWant != nil {
-			err = errors.Join(err, partition.Validate(partitions), api.ValidateText("early_want.id", message.Taint.EarlyWant.ID, api.MaxBuildIDBytes))
-		}
 	case message.Backfill != nil:
 		partitions = message.Backfill.Partition
 		_, err = message.Backfill.ParsePartitions()
 		err = errors.Join(err, message.Backfill.ValidateOptions())
+	case message.Command != nil:
+		err = validateCommand(*message.Command)
 	case message.WantOutcome != nil && !message.WantOutcome.State.IsTerminal():
 		err = fmt.Errorf("want state %.100q is not terminal", message.WantOutcome.State)
 	}
@@ -77,7 +79,7 @@ func (s *Scheduler) validateMessage(message model.Message) (err error) {
 
 // importWant creates the want of request. If it has ended here already, it is answered
 // again, because its origin may have lost the first answer in a restore.
-func (s *Scheduler) importWant(batch *model.Batch, request model.Request, created model.WantCreated, refusal string) error {
+func (s *importScheduler) importWant(batch *model.Batch, request model.Request, created model.WantCreated, refusal string) error {
 	location, err := s.createOnce(batch, request, func(id string) { s.admitWant(batch, id, created, refusal) })
 	if err != nil || !location.IsDelivered {
 		return err
@@ -93,7 +95,7 @@ func (s *Scheduler) importWant(batch *model.Batch, request model.Request, create
 }
 
 // readWantOutcome returns nil unless the want has ended.
-func (s *Scheduler) readWantOutcome(realm, id string) (*model.WantOutcome, error) {
+func (s *importScheduler) readWantOutcome(realm, id string) (*model.WantOutcome, error) {
 	want, err := s.environment.Reader.ReadWant(realm, id)
 	if want == nil {
 		return nil, err
@@ -102,7 +104,7 @@ func (s *Scheduler) readWantOutcome(realm, id string) (*model.WantOutcome, error
 }
 
 // importWantOutcome reads the want from the store, because it can have been created and answered since the State was folded.
-func (s *Scheduler) importWantOutcome(batch *model.Batch, origin, id string, outcome model.WantOutcome) error {
+func (s *importScheduler) importWantOutcome(batch *model.Batch, origin, id string, outcome model.WantOutcome) error {
 	want, err := s.environment.Reader.ReadWant(s.state.Realm, id)
 	if want == nil || want.Outcome != nil || partition.Realm(want.Partition) != origin || batch.Seals(model.KindWant.Stream(s.state.Realm, id)) {
 		return err
@@ -125,7 +127,9 @@ func (s *Scheduler) importWantOutcome(batch *model.Batch, origin, id string, out
 		// The record precedes the answer, so a further want would not make it readable.
 		if _, err := s.environment.Reader.ReadPartition(want.Partition); model.IsLost(err) {
 			s.reportLostInstance(batch, api.Instance{Partition: want.Partition, RunID: answer.RunID})
-			answer = &model.WantOutcome{State: api.WantFailed, Message: lostRecordMessage}
+			answer = &model.WantOutcome{State: api.WantFailed, Message: lostRecordMessage, FailureKind: model.FailureLostRecord}
+		} else if err != nil && !model.IsUnreadable(err) {
+			return err
 		}
 	}
 	batch.EndWant(id, *answer)
@@ -134,7 +138,7 @@ func (s *Scheduler) importWantOutcome(batch *model.Batch, origin, id string, out
 
 // admitWant fails the want with refusal, or at the limit of open wants. Leaving it in the outbox would
 // also block the later cancels and outcomes, without which the count of open wants cannot fall.
-func (s *Scheduler) admitWant(batch *model.Batch, id string, created model.WantCreated, refusal string) {
+func (s *importScheduler) admitWant(batch *model.Batch, id string, created model.WantCreated, refusal string) {
 	refusal = cmp.Or(refusal, s.describeOverload(model.KindWant, id))
 	batch.CreateWant(id, created)
 	if refusal != "" {
@@ -142,11 +146,11 @@ func (s *Scheduler) admitWant(batch *model.Batch, id string, created model.WantC
 		return
 	}
 	// The partition may have been built before it was exported.
-	s.queueAncestorReport(created.Partition)
+	s.ancestors.queuePartition(created.Partition)
 }
 
 // admitTaint fails the taint with refusal, unless that is empty.
-func (s *Scheduler) admitTaint(batch *model.Batch, id string, created model.TaintCreated, refusal string) {
+func (s *importScheduler) admitTaint(batch *model.Batch, id string, created model.TaintCreated, refusal string) {
 	batch.CreateTaint(id, created)
 	if refusal != "" {
 		batch.AddFinal(model.KindTaint.Stream(s.state.Realm, id), api.StreamExists, model.TypeTaintRefused, model.TaintRefused{Message: refusal})
@@ -154,7 +158,7 @@ func (s *Scheduler) admitTaint(batch *model.Batch, id string, created model.Tain
 }
 
 // admitBackfill fails the backfill at the limit of open backfills.
-func (s *Scheduler) admitBackfill(batch *model.Batch, id string, created model.BackfillCreated) {
+func (s *importScheduler) admitBackfill(batch *model.Batch, id string, created model.BackfillCreated) {
 	refusal := s.describeOverload(model.KindBackfill, id)
 	batch.CreateBackfill(id, created)
 	if refusal != "" {
@@ -163,24 +167,26 @@ func (s *Scheduler) admitBackfill(batch *model.Batch, id string, created model.B
 }
 
 // describeOverload returns why the realm does not accept the request of kind with id, or "".
-func (s *Scheduler) describeOverload(kind model.Kind, id string) string {
+func (s *importScheduler) describeOverload(kind model.Kind, id string) string {
 	if err := model.CheckOpenCount(s.state.Realm, kind, s.countOpenFor(kind, id)); err != nil {
 		return api.AsError(err, api.CodeOverloaded).Message
 	}
 	return ""
 }
 
-func (s *Scheduler) convertRemoteWant(origin string, requested model.WantCreated, requestedAt time.Time) model.WantCreated {
-	created := model.WantCreated{Partition: requested.Partition, Source: model.SourceRemote, Priority: requested.Priority, InheritedRank: requested.InheritedRank}
-	created.RequestedAt, created.BacklogEnd = requestedAt, s.getBacklogEnd(origin)
-	if requested.TTL > 0 {
-		created.ExpiresAt = s.environment.RealmTime.Add(time.Duration(requested.TTL) - s.estimateAge(origin, requestedAt))
+// convertRemoteWant counts the whole TTL from the import, because the clocks of two realms cannot be compared.
+// That is only the fallback for a requester that is down: otherwise its model.WantDeadlinePassed ends the want.
+func (s *importScheduler) convertRemoteWant(origin string, requested model.WantCreated, requestedAt time.Time) model.WantCreated {
+	return model.WantCreated{
+		Partition: requested.Partition, Source: model.SourceRemote, TTL: max(0, requested.TTL),
+		Priority: requested.Priority, InheritedRank: requested.InheritedRank, Tick: requested.Tick.SentBy(origin),
+		RequestedAt: requestedAt, BacklogEnd: s.topology.Statuses[origin].SourcePosition,
+		SkipsConfirmation: !(&model.Want{WantCreated: requested}).NeedsConfirmation(),
 	}
-	return created
 }
 
 // createOnce calls create with the local ID of request, unless its stream exists in the store or in batch.
-func (s *Scheduler) createOnce(batch *model.Batch, request model.Request, create func(id string)) (model.Location, error) {
+func (s *importScheduler) createOnce(batch *model.Batch, request model.Request, create func(id string)) (model.Location, error) {
 	location, err := s.environment.Reader.LocateRequest(request)
 	if err == nil && !location.IsDelivered && !batch.Contains(location.Stream) {
 		create(location.ID)
@@ -189,7 +195,7 @@ func (s *Scheduler) createOnce(batch *model.Batch, request model.Request, create
 }
 
 // findLastImportedID returns the local ID of the last request that has originID in origin.
-func (s *Scheduler) findLastImportedID(batch *model.Batch, kind model.Kind, origin, originID string) (string, error) {
+func (s *importScheduler) findLastImportedID(batch *model.Batch, kind model.Kind, origin, originID string) (string, error) {
 	for earlierCount := 0; ; earlierCount++ {
 		next := kind.Stream(s.state.Realm, model.FormatReusedID(origin, originID, earlierCount+1))
 		if exists, err := s.environment.Reader.Exists(next); !exists && !batch.Contains(next) {
@@ -199,12 +205,12 @@ func (s *Scheduler) findLastImportedID(batch *model.Batch, kind model.Kind, orig
 }
 
 // isOpen reports whether the stream for id exists and is not sealed once batch is applied.
-func (s *Scheduler) isOpen(batch *model.Batch, kind model.Kind, id string, isInState bool) bool {
+func (s *importScheduler) isOpen(batch *model.Batch, kind model.Kind, id string, isInState bool) bool {
 	stream := kind.Stream(s.state.Realm, id)
 	return (isInState || batch.Contains(stream)) && !batch.Seals(stream)
 }
 
-func (s *Scheduler) importWantCancel(batch *model.Batch, origin string, message model.Message) error {
+func (s *importScheduler) importWantCancel(batch *model.Batch, origin string, message model.Message) error {
 	id, err := s.findLastImportedID(batch, model.KindWant, origin, message.ID)
 	if err == nil && s.isOpen(batch, model.KindWant, id, s.state.Wants[id] != nil) {
 		batch.EndWant(id, model.WantOutcome{State: api.WantCanceled, Message: message.CancelWant.Message, Superseded: message.CancelWant.Superseded})
@@ -212,15 +218,17 @@ func (s *Scheduler) importWantCancel(batch *model.Batch, origin string, message 
 	return err
 }
 
-func (s *Scheduler) importWantDeadline(batch *model.Batch, origin string, message model.Message) error {
+func (s *importScheduler) importWantDeadline(batch *model.Batch, origin string, message model.Message) error {
 	id, err := s.findLastImportedID(batch, model.KindWant, origin, message.ID)
-	if err == nil && s.topology.FormatVersion >= format.V2 && s.isOpen(batch, model.KindWant, id, s.state.Wants[id] != nil) {
-		batch.Add(model.KindWant.Stream(s.state.Realm, id), api.StreamExists, model.TypeWantDeadlinePassed, message.WantDeadline)
+	if err == nil && s.isOpen(batch, model.KindWant, id, s.state.Wants[id] != nil) {
+		// The deadline in the message is on the clock of origin, so an instance of this realm cannot be compared with it.
+		passed := model.WantDeadlinePassed{Deadline: s.environment.RealmTime}
+		batch.Add(model.KindWant.Stream(s.state.Realm, id), api.StreamExists, model.TypeWantDeadlinePassed, passed)
 	}
 	return err
 }
 
-func (s *Scheduler) importBackfillCancel(batch *model.Batch, origin, originID string) error {
+func (s *importScheduler) importBackfillCancel(batch *model.Batch, origin, originID string) error {
 	id, err := s.findLastImportedID(batch, model.KindBackfill, origin, originID)
 	var progress model.BackfillProgress
 	backfill := s.state.Backfills[id]
@@ -231,4 +239,8 @@ func (s *Scheduler) importBackfillCancel(batch *model.Batch, origin, originID st
 		batch.EndBackfill(id, api.BackfillCanceled, progress)
 	}
 	return err
+}
+
+func isInputSource(source string) bool {
+	return source == model.SourceInput || source == model.SourceOptional
 }

@@ -8,7 +8,7 @@ import (
 
 var openItemsKey = model.Key{Kind: model.KindScheduler, Name: "open"}
 
-func (s *Scheduler) publishOpenItems() {
+func (s *schedulerCore) publishOpenItems() {
 	if s.topology.FormatVersion >= format.V2 && s.state.IsListingDue() && !s.isDelayed(openItemsKey) {
 		s.addDecision(openItemsKey).Add(model.OpenItemsStream(s.state.Realm), api.AnyVersion, model.TypeOpenItemsListed, s.state.ListOpenItems())
 	}

@@ -1,10 +1,11 @@
 package scheduler
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 	"github.com/kolvana/realmlog/internal/orchestrator/partition"
 )
@@ -29,20 +30,32 @@ type deliveryTimer struct {
 	nextJobCheck time.Duration
 }
 
-// failUndeliverableWants ends the wants for a relayed owner that does not mirror this realm, and so would never answer them.
-func (s *Scheduler) failUndeliverableWants(key model.Key, owner string) error {
-	isConfirmed, err := s.topology.CheckDelivery(s.environment.Reader, s.state.Realm, owner)
-	if err != nil && api.CodeOf(err) != api.CodeFailedPrecondition && !model.IsUnreadable(err) {
-		return err
+// checkDeliveries is called at each poll. It uses the declarations that planImports has read.
+func (s *importScheduler) checkDeliveries() {
+	maps.DeleteFunc(s.deliveryTimers, func(owner string, _ deliveryTimer) bool {
+		_, isRelayed := slices.BinarySearch(s.topology.Relayed, owner)
+		return !isRelayed
+	})
+	for _, owner := range s.topology.Relayed {
+		key := model.Key{Kind: model.KindScheduler, Name: "delivery:" + owner}
+		s.attemptStep(key, func() error { return s.failUndeliverableWants(key, owner) })
 	}
+}
+
+// failUndeliverableWants ends the wants for a relayed owner that does not mirror this realm, and so would never answer them.
+func (s *importScheduler) failUndeliverableWants(key model.Key, owner string) error {
+	declaration, isKnown := s.origins.declarations[owner]
+	isConfirmed, _ := declaration.CheckDelivery(s.state.Realm, owner)
 	lastContact, now := s.topology.Statuses[owner].LastContact, s.environment.Monotonic
-	if isConfirmed || lastContact == nil || model.IsUnreadable(err) {
+	if isConfirmed || lastContact == nil || !isKnown {
 		delete(s.deliveryTimers, owner)
 		return nil
 	}
 	timer, isRunning := s.deliveryTimers[owner]
-	// CheckDelivery has no error without a declaration.
-	if err == nil && now >= timer.nextJobCheck {
+	// A declaration that the mirror has gained since the last import is not known yet.
+	_, latest := s.describeMirror(owner)
+	hasNoJobs := !declaration.IsDeclared && s.origins.isImported(owner, latest.MirrorVersion)
+	if hasNoJobs && now >= timer.nextJobCheck {
 		if s.failWantsOfOwnerWithoutJobs(key, owner) {
 			return nil
 		}
@@ -53,7 +66,7 @@ func (s *Scheduler) failUndeliverableWants(key model.Key, owner string) error {
 	if hasExpired && s.failWantsOfOwner(key, owner, s.describeMissingMirror(owner, "so it has not received the want"), func(want *model.Want) bool { return want.Position <= timer.position }) {
 		return nil
 	}
-	if mirror := s.topology.Statuses[owner]; hasExpired && err == nil && mirror.Position >= mirror.SourcePosition {
+	if mirror := s.topology.Statuses[owner]; hasExpired && hasNoJobs && mirror.Position >= mirror.SourcePosition {
 		if found, err := s.failUndeliveredRanges(key, owner, timer.position); found || err != nil {
 			return err
 		}
@@ -69,19 +82,19 @@ func (s *Scheduler) failUndeliverableWants(key model.Key, owner string) error {
 }
 
 // failWantsOfOwnerWithoutJobs fails the wants after whose creation owner had no declaration, and therefore no job.
-func (s *Scheduler) failWantsOfOwnerWithoutJobs(key model.Key, owner string) (found bool) {
+func (s *importScheduler) failWantsOfOwnerWithoutJobs(key model.Key, owner string) (found bool) {
 	mirror := s.topology.Statuses[owner]
 	return mirror.Position >= mirror.SourcePosition && s.failWantsOfOwner(key, owner, s.describeMissingMirror(owner, "or has not declared that because it has no job"), func(want *model.Want) bool {
 		return mirror.LastContact.Sub(want.CreatedAt) > declarationDelay
 	})
 }
 
-func (s *Scheduler) describeMissingMirror(owner, detail string) string {
+func (s *importScheduler) describeMissingMirror(owner, detail string) string {
 	return model.FormatMessage("realm %q does not mirror realm %q, %s", owner, s.state.Realm, detail)
 }
 
 // failWantsOfOwner fails the selected wants, and reports whether there was one. It also cancels them, in case owner reads the outbox later.
-func (s *Scheduler) failWantsOfOwner(key model.Key, owner, message string, isSelected func(*model.Want) bool) (found bool) {
+func (s *importScheduler) failWantsOfOwner(key model.Key, owner, message string, isSelected func(*model.Want) bool) (found bool) {
 	var batch *model.Batch
 	outcome := model.WantOutcome{State: api.WantFailed, Message: message}
 	for _, want := range model.SortByCreation(s.state.Wants) {
@@ -101,7 +114,7 @@ func (s *Scheduler) failWantsOfOwner(key model.Key, owner, message string, isSel
 }
 
 // groupOutgoingTaints returns the taints that other realms have yet to apply, by owner and oldest first.
-func (s *Scheduler) groupOutgoingTaints() map[string][]*model.Taint {
+func (s *importScheduler) groupOutgoingTaints() map[string][]*model.Taint {
 	taints := make(map[string][]*model.Taint)
 	for _, taint := range model.SortByCreation(s.state.OutgoingTaints) {
 		owner := partition.Realm(taint.Partition)
@@ -111,21 +124,15 @@ func (s *Scheduler) groupOutgoingTaints() map[string][]*model.Taint {
 }
 
 // recordAppliedTaints ends those of taints that owner has applied, which it does in order, once their invalidations are imported.
-func (s *Scheduler) recordAppliedTaints(key model.Key, owner string, taints []*model.Taint) error {
+func (s *importScheduler) recordAppliedTaints(key model.Key, owner string, taints []*model.Taint) error {
 	var ids []string
 	var lastPosition api.Position
 	for _, taint := range taints[:min(len(taints), maxImportEvents)] {
-		location, err := s.environment.Reader.LocateRequest(model.Request{
-			Kind: model.KindTaint, Origin: s.state.Realm, ID: taint.ID, Partitions: taint.Partition, Time: taint.CreatedAt,
-		})
+		last, err := s.environment.Reader.ReadOwnerEnd(s.state.Realm, taint)
 		if err != nil {
 			return err
 		}
-		last, _, err := s.environment.Reader.ReadEvent(location.Stream, api.StreamEnd)
-		if model.IgnoreLost(err) != nil {
-			return err
-		}
-		if !location.IsDelivered || !last.Seal {
+		if !last.Seal {
 			break
 		}
 		ids, lastPosition = append(ids, taint.ID), max(lastPosition, last.Position)
@@ -141,8 +148,16 @@ func (s *Scheduler) recordAppliedTaints(key model.Key, owner string, taints []*m
 }
 
 // announceDeadlines tells the owners of wants whose TTL has ended.
-func (s *Scheduler) announceDeadlines() {
-	if s.topology.FormatVersion < format.V2 || s.topology.Clock.Unconfirmed {
+func (s *importScheduler) announceDeadlines() {
+	for s.changedWants.Len() > 0 {
+		id := s.changedWants.pop().Name
+		if want := s.state.Wants[id]; want != nil && want.NeedsDeadlineMessage(s.state.Realm) {
+			s.remoteDeadlines.put(id, want.ExpiresAt)
+		} else {
+			s.remoteDeadlines.remove(id)
+		}
+	}
+	if s.topology.Clock.Unconfirmed {
 		return
 	}
 	for count := 0; count < maxRoundDecisions && s.remoteDeadlines.Len() > 0 && !s.remoteDeadlines.entries[0].priority.After(s.environment.RealmTime); count++ {

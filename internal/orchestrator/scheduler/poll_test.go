@@ -39,7 +39,7 @@ func TestImportsSkipAMirrorUntilItIsIndexed(t *testing.T) {
 	}
 	for _, unindexedCount := range []uint64{1000, 0} {
 		planner.topology = model.NewTopology(api.Status{Mirrors: []api.MirrorStatus{{Realm: "a", UnindexedEvents: unindexedCount}, {Realm: "b"}}})
-		planner.planImports()
+		planner.imports.planImports(true)
 		require.Equal(t, unindexedCount == 0, readRealms["a"])
 		require.True(t, readRealms["b"])
 	}

@@ -15,7 +15,7 @@ const probeInterval = 5 * time.Minute
 
 // publishQuarantines records each change of a quarantine in the worker's stream. The quarantine itself follows
 // from the runs, which other realms do not fold.
-func (s *Scheduler) publishQuarantines() {
+func (s *schedulerCore) publishQuarantines() {
 	if s.topology.FormatVersion < format.V2 {
 		return
 	}
@@ -35,25 +35,25 @@ func (s *Scheduler) publishQuarantines() {
 }
 
 // listDueProbes returns the quarantined workers that have had no run for probeInterval.
-func (s *Scheduler) listDueProbes() map[string]bool {
+func (s *leaseScheduler) listDueProbes() map[string]bool {
 	due, probeTimes := make(map[string]bool), make(map[string]time.Duration)
 	for name, worker := range s.state.Workers {
 		if !worker.IsQuarantined() {
 			continue
 		}
-		probeTime, found := s.leases.probeTimes[name]
+		probeTime, found := s.probeTimes[name]
 		if !found {
 			probeTime = s.environment.Monotonic + probeInterval
 		}
 		probeTimes[name] = probeTime
 		due[name] = s.environment.Monotonic >= probeTime
 	}
-	s.leases.probeTimes = probeTimes
+	s.probeTimes = probeTimes
 	return due
 }
 
 // endDeferredFailures fails the wants whose deferred failure no run in capacity or in the queues can refund.
-func (s *Scheduler) endDeferredFailures(capacity *model.Capacity) {
+func (s *wantScheduler) endDeferredFailures(capacity *model.Capacity) {
 	for _, name := range slices.Sorted(maps.Keys(s.deferredFailures)) {
 		key, target := newPartitionKey(name), s.state.Targets[name]
 		switch {
@@ -61,11 +61,7 @@ func (s *Scheduler) endDeferredFailures(capacity *model.Capacity) {
 			delete(s.deferredFailures, name)
 		case s.decided[key] || s.isDelayed(key):
 		case !s.state.AwaitsEvidence(target, capacity, s.ready.containsJob(target.DeferredFailure.Job.Name)):
-			s.attemptStep(key, func() error {
-				outcome, err := s.awaitOmittedInputs(name, target.DeferredFailure.Outcome)
-				s.endWants(name, outcome)
-				return err
-			})
+			s.endWants(name, target.DeferredFailure.Outcome)
 		}
 	}
 }

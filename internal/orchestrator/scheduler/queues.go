@@ -32,6 +32,13 @@ func (q *keyQueue) pop() model.Key {
 	return key
 }
 
+// moveTo empties q into destination.
+func (q *keyQueue) moveTo(destination *keyQueue) {
+	for q.Len() > 0 {
+		destination.push(q.pop())
+	}
+}
+
 // keyedHeap is a min-heap with at most one priority per partition or want ID.
 type keyedHeap[Priority any] struct {
 	compare func(Priority, Priority) int

@@ -1,8 +1,8 @@
 package scheduler
 
 import (
+	"cmp"
 	"regexp"
-	"strings"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
@@ -11,15 +11,18 @@ import (
 
 // The origin of an imported want receives its stream and its answer, so neither may name a partition that is hidden from that realm.
 
-// cycleMessagePrefix precedes the partitions of a cycle in the message of a want.
-const cycleMessagePrefix = "dependency cycle: "
-
 // partitionNamePattern matches a superset of the partition names in a message, without the punctuation that follows them.
 var partitionNamePattern = regexp.MustCompile(`[\pL\pN_-]+/[\pL\pN._:=+/-]*[\pL\pN_=+-]`)
 
 // endWant ends want. If outcome must be redacted for its origin, a local want that ends in the same append records
 // the whole outcome. That tells an operator the cause, and its AwaitedInput makes every release repeat the want.
-func (s *Scheduler) endWant(batch *model.Batch, want *model.Want, outcome model.WantOutcome) {
+func (s *schedulerCore) endWant(batch *model.Batch, want *model.Want, outcome model.WantOutcome) {
+	if partition.Realm(want.Partition) != s.state.Realm {
+		// Only the cancel of a backfill decides a want for another realm's partition here.
+		outcome.Superseded = true
+		batch.CancelWant(want.ID, want.Partition, outcome)
+		return
+	}
 	redacted := outcome
 	if origin, _, isImported := model.SplitImportedID(want.ID); isImported && outcome.State != api.WantSatisfied {
 		redacted = s.redactOutcome(outcome, origin, want.Partition)
@@ -39,7 +42,7 @@ func (s *Scheduler) endWant(batch *model.Batch, want *model.Want, outcome model.
 
 // redactOutcome returns the outcome of a want of recipient for the partition name, with a digest for each hidden
 // partition. It also removes the text that describes a hidden job or the input declarations of a local one.
-func (s *Scheduler) redactOutcome(outcome model.WantOutcome, recipient, name string) model.WantOutcome {
+func (s *schedulerCore) redactOutcome(outcome model.WantOutcome, recipient, name string) model.WantOutcome {
 	isFiltered := false
 	if s.environment.HidesLineage != nil {
 		hidesLineage, err := s.environment.HidesLineage([]string{recipient}, name)
@@ -58,19 +61,19 @@ func (s *Scheduler) redactOutcome(outcome model.WantOutcome, recipient, name str
 	if isHidden(outcome.AwaitedInput) {
 		outcome.AwaitedInput = ""
 	}
-	if isHidden(outcome.FailedInput) {
-		outcome.FailedInput = redactPartition(outcome.FailedInput)
-		if outcome.RunID != "" || !strings.Contains(outcome.Message, cycleMessagePrefix) {
-			outcome.Message = "input " + outcome.FailedInput + " failed"
-		}
+	if failed := cmp.Or(outcome.FailedInput, name); isFiltered && outcome.FailureKind == model.FailureUnresolvedInputs && partition.Realm(failed) == s.state.Realm {
+		outcome.Message = "inputs of " + failed + " cannot be resolved"
 	}
-	if start := strings.Index(outcome.Message, "inputs of "+s.state.Realm+"/"); isFiltered && outcome.RunID == "" && start >= 0 {
-		subject, _, _ := strings.Cut(outcome.Message[start:], ": ")
-		outcome.Message = outcome.Message[:start] + subject + " cannot be resolved"
+	if isHidden(outcome.FailedInput) {
+		outcome.FailedInput = s.redactPartition(outcome.FailedInput)
+		if outcome.FailureKind != model.FailureCycle {
+			outcome.Message = "input " + outcome.FailedInput + " failed"
+			outcome.FailureKind = ""
+		}
 	}
 	outcome.Message = partitionNamePattern.ReplaceAllStringFunc(outcome.Message, func(other string) string {
 		if isHidden(other) {
-			return redactPartition(other)
+			return s.redactPartition(other)
 		}
 		return other
 	})

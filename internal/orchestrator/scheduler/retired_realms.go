@@ -8,7 +8,6 @@ import (
 
 var (
 	retiredWantsKey     = model.Key{Kind: model.KindScheduler, Name: "retired wants"}
-	retiredInputsKey    = model.Key{Kind: model.KindScheduler, Name: "retired inputs"}
 	retiredBackfillsKey = model.Key{Kind: model.KindScheduler, Name: "retired backfills"}
 )
 
@@ -23,7 +22,7 @@ type backfillScan struct {
 
 // failBackfillsOfRetiredRealms continues a pass that fails the backfills which a closed realm has not ended.
 // It lists their streams, because the State has no backfill of another realm's partitions.
-func (s *Scheduler) failBackfillsOfRetiredRealms() error {
+func (s *importScheduler) failBackfillsOfRetiredRealms() error {
 	if len(s.topology.Closed) == 0 || s.retiredBackfills.isComplete {
 		return nil
 	}
@@ -51,7 +50,7 @@ func (s *Scheduler) failBackfillsOfRetiredRealms() error {
 }
 
 // failBackfillOfRetiredRealm also cancels the backfill in stream, in case its owner returns.
-func (s *Scheduler) failBackfillOfRetiredRealm(batch *model.Batch, stream string) error {
+func (s *importScheduler) failBackfillOfRetiredRealm(batch *model.Batch, stream string) error {
 	reader := s.environment.Reader
 	first, _, err := reader.ReadEvent(stream, 0)
 	_, created, decodeErr := model.DecodeFirst[model.BackfillCreated](first, model.TypeBackfillCreated)
@@ -73,7 +72,7 @@ func (s *Scheduler) failBackfillOfRetiredRealm(batch *model.Batch, stream string
 }
 
 // failWantsOfRetiredRealms fails the wants for one realm that will not answer them.
-func (s *Scheduler) failWantsOfRetiredRealms() {
+func (s *importScheduler) failWantsOfRetiredRealms() {
 	if len(s.topology.Closed) == 0 || s.isDelayed(retiredWantsKey) {
 		return
 	}
@@ -87,41 +86,4 @@ func (s *Scheduler) failWantsOfRetiredRealms() {
 		owner := partition.Realm(oldest.Partition)
 		s.failWantsOfOwner(retiredWantsKey, owner, model.DescribeClosedRealm(owner), func(*model.Want) bool { return true })
 	}
-}
-
-// taintConsumersOfRetiredRealms starts the cascade that a closed realm would have caused by tainting its invalid instances.
-// It acts on what the lineage checks since the last taint have found.
-func (s *Scheduler) taintConsumersOfRetiredRealms() {
-	if len(s.topology.Closed) == 0 || len(s.state.Taints) > 0 || s.isDelayed(retiredInputsKey) {
-		return
-	}
-	for _, instance := range s.barrier.check.ListBlockedRemoteInputs() {
-		// A consumer with a sealed stream stays built, so an instance is taken only once.
-		if owner := partition.Realm(instance.Partition); s.topology.IsClosed(owner) && !s.retiredInputs[instance] {
-			s.addDecision(retiredInputsKey).CreateTaint(s.generateCascadeID(owner), model.TaintCreated{
-				Instances: []api.Instance{instance}, Reason: model.FormatMessage("%s is invalid, and %s", instance.Partition, model.DescribeClosedRealm(owner)),
-			})
-			s.decisions[len(s.decisions)-1].onCommit = func() { s.retiredInputs[instance] = true }
-			return
-		}
-	}
-}
-
-// failWantsWithRetiredInput fails the wants of a blocked partition if one of inputs is an invalid instance that no realm will rebuild.
-func (s *Scheduler) failWantsWithRetiredInput(name string, inputs []model.Input) error {
-	for _, input := range inputs {
-		owner := partition.Realm(input.Partition)
-		if !s.topology.IsClosed(owner) {
-			continue
-		}
-		isBlocked, isComplete, err := s.checkLineage(name, model.Resolution{Inputs: []model.Input{input}})
-		if err != nil || !isComplete {
-			return err
-		}
-		if isBlocked && len(s.state.Taints) == 0 {
-			s.failWants(name, "input %s is invalid, and %s", input.Partition, model.DescribeClosedRealm(owner))
-			return nil
-		}
-	}
-	return nil
 }

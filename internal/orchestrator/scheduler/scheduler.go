@@ -4,13 +4,9 @@ package scheduler
 
 import (
 	"cmp"
-	"log/slog"
 	"maps"
 	"slices"
-	"strconv"
 	"time"
-
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
@@ -41,6 +37,8 @@ type Config struct {
 	Node string
 	// Nonce is unique to this Scheduler, and is part of the IDs that it generates.
 	Nonce string
+	// RedactionKey is random and secret. The names of hidden partitions derive from it.
+	RedactionKey string
 	// A zero duration selects the default.
 	HeartbeatInterval, LeaseTimeout time.Duration
 	// TrustedRealms are path.Match patterns of the realms whose jobs are imported.
@@ -67,11 +65,18 @@ type Environment struct {
 	ListStreams  func(api.ListStreamsRequest) (api.StreamList, error)
 	ReadTopology func() (model.Topology, error)
 	ReadEvents   func(api.ReadEventsRequest) (api.EventPage, error)
+	// Prefetcher is nil if no read is ever pending.
+	Prefetcher Prefetcher
+	// ListAbandonedRanges returns the events that resolved forks have removed from the mirrors. Nil means none.
+	ListAbandonedRanges func() []api.LostRange
 	// CheckSources starts or polls a check that the events of filters, from which a partition is built, are readable. Nil means always.
 	CheckSources func(partition string, filters []api.Filter) (isComplete bool, _ error)
 	// AreExported reports whether another realm has been sent the local partitions. Nil means always.
 	// Its error has api.CodePermissionDenied if that realm may not have one of them.
 	AreExported func(realm string, partitions []string) (bool, error)
+	// AwaitsOutput reports whether the realm has yet to fetch the chunks of input, and has that done. Nil means never.
+	// LacksOutput starts no fetch, and is also true after one has failed. It is nil if AwaitsOutput is.
+	AwaitsOutput, LacksOutput func(input model.Input) bool
 	// HidesLineage reports whether one of realms may get the local partition, but not every other one. Nil means never.
 	HidesLineage func(realms []string, partition string) (bool, error)
 }
@@ -104,138 +109,41 @@ var (
 // from. After an unknown outcome the scheduler starts a new epoch, which fences
 // the append if it has not committed.
 type Scheduler struct {
-	config Config
-	state  *model.State
-
-	epoch           api.Version
-	hasEpoch        bool
+	*schedulerCore
 	needsEpoch      bool
-	sequence        int
 	inFlightCount   int
 	awaitedPosition api.Position
-	retries         map[model.Key]retry
-	clock           clockSample
-	// rebuildTimers is keyed by stale partition, and renewalAges by worker.
-	rebuildTimers    map[string]*rebuildTimer
-	renewalAges      map[string]time.Duration
-	lastRenewalCheck time.Duration
-	// backlogs is keyed by origin. It outlives an epoch, because it cannot be derived from the State.
-	backlogs map[string]*backlog
-	// remoteReservations is keyed by local partition. nextReservation is the monotonic time of this realm's next ones.
-	remoteReservations map[string]reservation
-	nextReservation    time.Duration
-	// unreported has the partitions whose hidden ancestors may not have been sent, and reporting those that the last round has examined.
-	// reportedRuns has the run IDs of the inputs for which they have been sent.
-	unreported, reporting keyQueue
-	reportedRuns          *simplelru.LRU[string, struct{}]
-	// unreportedJobs has the changed jobs whose constant inputs are not in unreported yet.
-	unreportedJobs keyQueue
-	plan
 
-	environment Environment
-	decisions   []*Decision
-	// decided has the keys of decisions. None is examined again in this round, because the State does not include them.
-	decided map[model.Key]bool
-	// budget is what remains of roundBudget.
-	budget     int
-	hasBacklog bool
-}
-
-// plan is derived from the State, and is rebuilt in each epoch.
-type plan struct {
-	// dirty keys move to pending or decidedWants at the start of a round.
-	dirty        keyQueue
-	pending      keyedHeap[demand]
-	decidedWants keyedHeap[*model.Rank]
-	vertices     map[string]*vertex
-	// recursiveInputCount counts the vertices with isRecursiveInput.
-	recursiveInputCount int
-	// unneeded has inputs that no partition waits for. unresolved has partitions whose missing inputs could not be determined yet.
-	unneeded    keyQueue
-	unresolved  map[string]bool
-	localHeads  *simplelru.LRU[string, model.PartitionHead]
-	remoteHeads map[string]model.PartitionHead
-	// failureHistories caches the results of readFailureHistory for one round, by input.
-	failureHistories map[string]failureHistory
-	// deferredFailures has the partitions whose target has a model.DeferredFailure.
-	deferredFailures map[string]bool
-
-	timers   keyedHeap[time.Time]
-	ready    readyQueues
-	leases   leaseTracker
-	topology model.Topology
-	nextPoll time.Duration
-	// retraction is nil unless ticks have fired early, here or in a realm that has requested inputs.
-	retraction *retraction
-	// hasJobChange is true if every partition must be evaluated again.
-	hasJobChange bool
-	// comparedCatalogs has, by origin, the last catalog event that needed no import.
-	comparedCatalogs map[string]model.ImportCursor
-	// sharedOrigins caches the results of isSharedOrigin for one poll.
-	sharedOrigins map[string]bool
-	// audits and deliveryTimers are keyed by origin. auditedCount counts the instances that the audits of this round have examined.
-	audits         map[string]*audit
-	auditedCount   int
-	deliveryTimers map[string]deliveryTimer
-	barrier        taintBarrier
-	// rescans is keyed by origin.
-	rescans map[string]*outboxRescan
-	// retiredInputs has the instances for which taintConsumersOfRetiredRealms has created a taint.
-	retiredInputs map[api.Instance]bool
-	// retiredBackfills starts again when a realm is closed.
-	retiredBackfills backfillScan
-	// retirementScan starts again when the mirrored or retired realms change.
-	retirementScan retirementScan
-	// remoteDeadlines has the IDs of the wants with a TTL for other realms' partitions.
-	remoteDeadlines keyedHeap[time.Time]
-	// loggedTaintConflict is the last repeated conflict of a taint that was logged.
-	loggedTaintConflict string
-
-	search                      staleSearch
-	isSearchDue, hasDueRebuilds bool
-	// searchedPosition is the position up to which every late event has its mark.
-	searchedPosition api.Position
-	// unsearchedJobs has, by the key of a job whose search has failed, the position that applies instead.
-	unsearchedJobs map[string]api.Position
-	// staleWaiters have a want that findCurrentEnd has delayed. They are examined again after each pass of the search and at each poll.
-	staleWaiters keyQueue
-	// jobsWithInvalidTimes have had an event without their time_field logged.
-	jobsWithInvalidTimes map[string]bool
-	uncheckedWatches     []string
-	// watchReadCount counts the partitions that checkInputWatches has read in this poll.
-	watchReadCount int
-	cyclicInputs   map[cyclicInput]bool
-	// omittedInputs caches the results of listWatchedInputs that need a read.
-	omittedInputs map[*model.InputWatch][]string
-}
-
-// retry counts the consecutive failures of a key until the monotonic time resetAt.
-type retry struct {
-	failureCount int
-	resetAt      time.Duration
+	// Each part owns its state, which startParts derives from the State in each epoch.
+	lineage  *lineageTracker
+	leases   *leaseScheduler
+	ticks    *tickScheduler
+	imports  *importScheduler
+	searcher *staleSearcher
+	rebuilds *rebuildScheduler
+	wants    *wantScheduler
+	// These cannot be derived from the State, so they outlive an epoch.
+	clock         clockSample
+	renewals      renewalTracker
+	backlogs      *backlogTracker
+	rebuildTimers rebuildTimers
 }
 
 // New returns a Scheduler that observes state until Close.
 func New(config Config, state *model.State) *Scheduler {
-	s := &Scheduler{config: config.WithDefaults(), state: state, retries: make(map[model.Key]retry), decided: make(map[model.Key]bool)}
-	s.rebuildTimers, s.backlogs = make(map[string]*rebuildTimer), make(map[string]*backlog)
-	s.remoteReservations = make(map[string]reservation)
-	s.reportedRuns, _ = simplelru.NewLRU[string, struct{}](maxReportedRuns, nil) // Only a size below 1 is an error.
-	for _, run := range model.SortByCreation(state.Runs) {
-		s.queueAncestorReport(run.Partition)
+	s := &Scheduler{backlogs: newBacklogTracker(), rebuildTimers: rebuildTimers{}}
+	s.schedulerCore = &schedulerCore{
+		config: config.WithDefaults(), state: state, markDirty: s.observeChange,
+		retries: make(map[model.Key]retry), decided: make(map[model.Key]bool),
 	}
-	s.resetPlan(0)
-	state.SetObserver(s.markDirty)
+	s.ancestors = newAncestorReporter(s.schedulerCore)
+	s.startParts(0)
+	state.SetObserver(s.observeChange)
 	return s
 }
 
 // Close detaches the Scheduler from its State.
 func (s *Scheduler) Close() { s.state.SetObserver(nil) }
-
-// PollInterval returns how often Plan must be called when no event arrives.
-func (s *Scheduler) PollInterval() time.Duration {
-	return min(maxPollInterval, s.computeClockInterval())
-}
 
 // HasBacklog reports whether the last round left work that the next Plan can do at once.
 func (s *Scheduler) HasBacklog() bool { return s.hasBacklog }
@@ -275,47 +183,45 @@ func (s *Scheduler) planEpoch() {
 
 func (s *Scheduler) planRound() {
 	isPollDue := s.environment.Monotonic >= s.nextPoll
-	changesJobs := false
+	s.resumeSteps()
 	if isPollDue {
 		s.nextPoll = s.environment.Monotonic + s.PollInterval() - s.PollInterval()/pollToleranceDivisor
 		if topology, err := s.environment.ReadTopology(); err == nil {
 			s.setTopology(topology)
 		}
 	}
-	if s.planClock() {
+	if s.ticks.planClock() || s.ticks.planClockRepair() {
 		s.nextPoll = 0
-		s.planLeases()
+		s.leases.planLeases()
 		return
 	}
+	changesJobs := s.imports.planImports(isPollDue)
 	if isPollDue {
-		changesJobs = s.planImports()
-		s.importSkippedAncestors()
-		s.planSchedules()
+		s.lineage.refreshedPosition = 0
+		s.ticks.planSchedules()
 		s.publishQuarantines()
 		s.publishOpenItems()
-		s.expireRegistrations()
-		s.announceDeadlines()
-		s.expireConfirmations()
-		s.expireRemoteReservations()
-		s.attemptStep(reservationKey, s.reserveRemoteInputs)
-		s.failWantsOfRetiredRealms()
-		s.attemptStep(retiredBackfillsKey, s.failBackfillsOfRetiredRealms)
+		s.leases.expireRegistrations()
+		s.imports.announceDeadlines()
+		s.wants.sourceProbes.prune(s.state)
+		s.imports.failWantsOfRetiredRealms()
+		s.attemptStep(retiredBackfillsKey, s.imports.failBackfillsOfRetiredRealms)
 	}
-	s.planLeases()
+	s.leases.planLeases()
 	s.planTaint()
 	if changesJobs {
 		return
 	}
 	s.planBackfills(isPollDue)
-	s.planAncestorReports()
-	s.resumeLineageChecks(isPollDue)
-	s.planStaleInstances(isPollDue)
-	s.evaluateChanges()
-	s.planRuns()
-	if isPollDue {
-		s.taintConsumersOfRetiredRealms()
+	s.ancestors.planReports()
+	if s.lineage.recordRetirements() {
+		s.rebuilds.restartArrivalScan()
 	}
-	s.hasBacklog = s.hasBacklog || s.hasPendingPartitions() || s.dirty.Len()+s.decidedWants.Len()+s.barrier.unfinished.Len() > 0
+	s.lineage.startRound()
+	s.rebuilds.planStaleInstances(isPollDue)
+	s.wants.evaluateChanges()
+	s.wants.planRuns()
+	s.hasBacklog = s.hasBacklog || s.wants.hasPendingPartitions() || s.dirty.Len()+s.wants.decidedWants.Len()+s.lineage.unfinished.Len() > 0
 }
 
 // Complete reports the outcome of a decision's append at the monotonic time now.
@@ -325,9 +231,6 @@ func (s *Scheduler) Complete(decision *Decision, results []api.AppendResult, err
 	if err != nil {
 		s.hasEpoch = s.hasEpoch && api.CodeOf(err) != api.CodeOutcomeUnknown
 		s.recordFailure(decision.key, err)
-		if decision.key == retractionKey {
-			s.retraction = nil
-		}
 		return
 	}
 	for _, result := range results {
@@ -341,7 +244,7 @@ func (s *Scheduler) Complete(decision *Decision, results []api.AppendResult, err
 	case epochKey:
 		s.epoch, s.hasEpoch = results[0].LastVersion, true
 		clear(s.retries)
-		s.resetPlan(now)
+		s.startParts(now)
 	case clockKey:
 		s.leases.clockStart = now
 	default:
@@ -349,166 +252,61 @@ func (s *Scheduler) Complete(decision *Decision, results []api.AppendResult, err
 	}
 }
 
-func (s *Scheduler) resetPlan(now time.Duration) {
-	localHeads, _ := simplelru.NewLRU[string, model.PartitionHead](maxCachedHeads, nil) // Only a size below 1 is an error.
-	s.plan = plan{
-		pending:          keyedHeap[demand]{compare: compareDemands},
-		decidedWants:     keyedHeap[*model.Rank]{compare: (*model.Rank).CompareRoots},
-		vertices:         make(map[string]*vertex),
-		unresolved:       make(map[string]bool),
-		deferredFailures: make(map[string]bool),
-		failureHistories: make(map[string]failureHistory),
-		localHeads:       localHeads,
-		remoteHeads:      make(map[string]model.PartitionHead),
-		timers:           keyedHeap[time.Time]{compare: time.Time.Compare},
-		leases:           leaseTracker{clockStart: now, needsScan: true},
-		comparedCatalogs: make(map[string]model.ImportCursor),
-		retiredInputs:    make(map[api.Instance]bool),
-		audits:           make(map[string]*audit),
-		rescans:          make(map[string]*outboxRescan),
-		deliveryTimers:   make(map[string]deliveryTimer),
-		remoteDeadlines:  keyedHeap[time.Time]{compare: time.Time.Compare},
-
-		jobsWithInvalidTimes: make(map[string]bool),
-		unsearchedJobs:       make(map[string]api.Position),
-		cyclicInputs:         make(map[cyclicInput]bool),
-		omittedInputs:        make(map[*model.InputWatch][]string),
-	}
+func (s *Scheduler) startParts(now time.Duration) {
+	core := s.schedulerCore
+	core.topology = model.Topology{}
+	core.nextPoll = 0
+	s.lineage = newLineageTracker(core)
+	s.leases = &leaseScheduler{schedulerCore: core, renewals: &s.renewals, clockStart: now, needsScan: true}
+	s.ticks = &tickScheduler{schedulerCore: core, clock: &s.clock}
+	s.imports = newImportScheduler(core, s.backlogs, s.ticks, s.lineage)
+	s.searcher = &staleSearcher{schedulerCore: core, rebuildTimers: s.rebuildTimers}
+	s.rebuilds = &rebuildScheduler{schedulerCore: core, lineage: s.lineage, searcher: s.searcher, rebuildTimers: s.rebuildTimers}
+	s.wants = newWantScheduler(core, s.lineage, s.searcher, s.leases, s.backlogs, &s.rebuilds.arrivals)
 	s.markAllDirty()
 }
 
-func (s *Scheduler) markAllDirty() {
-	for _, want := range model.SortByCreation(s.state.Wants) {
-		if want.Outcome != nil || want.NeedsDeadlineMessage(s.state.Realm) {
-			s.dirty.push(model.Key{Kind: model.KindWant, Name: want.ID})
-		}
-		s.dirty.push(model.Key{Kind: model.KindPartition, Name: want.Partition})
-	}
-	for _, run := range model.SortByCreation(s.state.Runs) {
-		s.dirty.push(model.Key{Kind: model.KindPartition, Name: run.Partition})
-	}
-}
-
-// markDirty notes a change. Kinds without a case here are examined in every round or poll.
-func (s *Scheduler) markDirty(key model.Key) {
+// observeChange notes a change. Kinds without a case here are examined in every round or poll.
+func (s *Scheduler) observeChange(key model.Key) {
 	switch key.Kind {
 	case model.KindPartition:
-		s.localHeads.Remove(key.Name)
+		s.lineage.Forget(key.Name)
 		s.dirty.push(key)
 	case model.KindWant:
 		s.dirty.push(key)
+		s.imports.changedWants.push(key)
 	case model.KindTaint:
 		if key == model.TaintsKey {
-			s.barrier.check = nil
+			s.lineage.hasOutdatedFacts = true
 		}
 	case model.KindJob:
-		s.hasJobChange = true
-		s.unreportedJobs.push(key)
+		s.ancestors.changedJobs.push(key)
+		s.wants.hasJobChange = true
+		s.lineage.hasOutdatedFacts = true
+		s.rebuilds.restartArrivalScan()
 	case model.KindPresence:
-		delete(s.renewalAges, key.Name)
+		delete(s.renewals.ages, key.Name)
 	case model.KindWorker, model.KindScheduler:
-		s.leases.needsScan = true
-	}
-}
-
-func (s *Scheduler) generateID() string {
-	s.sequence++
-	return s.config.Nonce + "-" + strconv.Itoa(s.sequence)
-}
-
-// newDecision returns a decision without events. The epoch is the first stream of its append.
-func (s *Scheduler) newDecision(key model.Key) *Decision {
-	batch := model.NewBatch(s.state.Realm, s.generateID())
-	batch.Require(s.state.NameEpochStream(), s.epoch)
-	return &Decision{Batch: batch, key: key}
-}
-
-// addDecision adds an empty decision to the round.
-func (s *Scheduler) addDecision(key model.Key) *model.Batch {
-	decision := s.newDecision(key)
-	s.decided[key] = true
-	s.decisions = append(s.decisions, decision)
-	return decision.Batch
-}
-
-// addJobDecision is addDecision for one that is derived from the jobs. Each change by a client advances the catalog.
-func (s *Scheduler) addJobDecision(key model.Key) *model.Batch {
-	batch := s.addDecision(key)
-	batch.Require(model.CatalogStream(s.state.Realm), s.state.CatalogVersion)
-	return batch
-}
-
-// addUnlessEmpty adds a result of newDecision to the round, and reports whether it had events.
-func (s *Scheduler) addUnlessEmpty(decision *Decision) (isAdded bool) {
-	if len(decision.Appends()) == 1 {
-		return false
-	}
-	s.decisions = append(s.decisions, decision)
-	return true
-}
-
-// countOpen returns the count of open wants, taints or backfills, including those that this round creates.
-func (s *Scheduler) countOpen(kind model.Kind) int { return s.countOpenFor(kind, "") }
-
-// countOpenFor is countOpen for the requests that follow from the one with the local ID id. See model.State.CountOpenFor.
-func (s *Scheduler) countOpenFor(kind model.Kind, id string) int {
-	requester, _, isImported := model.SplitImportedID(id)
-	if !isImported {
-		requester = s.state.Realm
-	}
-	count := s.state.CountOpenFor(kind, requester)
-	for _, decision := range s.decisions {
-		count += decision.CountRequests(kind)
-	}
-	return count
-}
-
-// attemptStep calls step unless key is delayed, and discards its decisions if a read fails.
-// It returns the count of decisions, and whether step succeeded.
-func (s *Scheduler) attemptStep(key model.Key, step func() error) (decisionCount int, succeeded bool) {
-	if s.isDelayed(key) {
-		return 0, false
-	}
-	previousCount := len(s.decisions)
-	if err := runStep(step); err != nil {
-		s.decisions = s.decisions[:previousCount]
-		s.recordFailure(key, err)
-		return 0, false
-	}
-	return len(s.decisions) - previousCount, true
-}
-
-func runStep(step func() error) (err error) {
-	defer model.RecoverPanic(&err)
-	return step()
-}
-
-func (s *Scheduler) isDelayed(key model.Key) bool {
-	return s.retries[key].failureCount >= maxImmediateRetries
-}
-
-func (s *Scheduler) recordFailure(key model.Key, err error) {
-	next := retry{maxImmediateRetries, s.environment.Monotonic + transientRetryDelay}
-	switch {
-	case model.IsConflict(err):
-		next.failureCount = s.retries[key].failureCount + 1
-		s.markDirty(key)
-		if key.Kind == model.KindTaint && next.failureCount == maxImmediateRetries && err.Error() != s.loggedTaintConflict {
-			s.loggedTaintConflict = err.Error()
-			slog.Warn("the step of a taint keeps conflicting", "realm", s.state.Realm, "taint", key.Name, "error", err)
-		}
-	case !api.IsTransient(err) && api.CodeOf(err) != api.CodeOutcomeUnknown:
-		next.resetAt = s.environment.Monotonic + permanentRetryDelay
-		slog.Warn("scheduler step failed", "realm", s.state.Realm, "kind", key.Kind, "name", key.Name, "error", err)
-	}
-	s.retries[key] = next
-}
-
-func (s *Scheduler) resetRetries() {
-	for _, key := range slices.SortedFunc(maps.Keys(s.retries), model.Key.Compare) {
-		if s.environment.Monotonic >= s.retries[key].resetAt {
-			delete(s.retries, key)
-			s.markDirty(key)
+		if key == model.ConfirmationsKey {
+			s.releaseStaleWaiters()
+		} else {
+			s.leases.needsScan = true
 		}
 	}
+}
+
+// setTopology clears comparedCatalogs when the format version changes, so that jobs that needed the new version are imported.
+// A change of the mirrored or retired realms changes the inputs that a realm pattern matches, so every partition is resolved again.
+func (s *Scheduler) setTopology(topology model.Topology) {
+	if topology.FormatVersion != s.topology.FormatVersion {
+		clear(s.imports.comparedCatalogs)
+		clear(s.imports.origins.importedVersions)
+	}
+	if !slices.Equal(topology.Closed, s.topology.Closed) || !maps.EqualFunc(topology.Statuses, s.topology.Statuses, func(current, previous api.MirrorStatus) bool { return current.Retired == previous.Retired }) {
+		s.wants.hasJobChange = true
+		s.imports.retiredBackfills = backfillScan{}
+		s.lineage.retirements.isLoaded = false
+	}
+	s.topology = topology
+	s.topologyPosition = s.state.Position
 }

@@ -3,8 +3,6 @@ package scheduler
 import (
 	"fmt"
 	"log/slog"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
@@ -13,8 +11,8 @@ import (
 
 const tickWantIDPrefix = model.GeneratedIDPrefix + "tick:"
 
-func (s *Scheduler) planSchedules() {
-	if s.topology.Clock.Unconfirmed || s.planRetraction() {
+func (s *tickScheduler) planSchedules() {
+	if s.topology.Clock.Unconfirmed || s.isRepairing() {
 		return
 	}
 	for _, job := range s.state.ActiveJobs() {
@@ -25,7 +23,7 @@ func (s *Scheduler) planSchedules() {
 }
 
 // fireTicks records each due tick in one append with its wants, so it fires once unless the realm clock steps back.
-func (s *Scheduler) fireTicks(key model.Key, job *model.Job) error {
+func (s *tickScheduler) fireTicks(key model.Key, job *model.Job) error {
 	due := job.Spec.Ticks.ListDue(s.state.LastTicks[job.Key], s.environment.RealmTime)
 	if len(due) == 0 {
 		return nil
@@ -45,7 +43,7 @@ func (s *Scheduler) fireTicks(key model.Key, job *model.Job) error {
 		}
 		batch.Add(model.KindSchedule.Stream(s.state.Realm, job.Key), api.AnyVersion, model.TypeScheduleFired, fired)
 		for index := 0; err == nil && index < len(names); index++ {
-			created := model.WantCreated{Partition: names[index], Source: model.SourceSchedule, TTL: job.Info.Schedule.TTL}
+			created := model.WantCreated{Partition: names[index], Source: model.SourceSchedule, TTL: job.Info.Schedule.TTL, Tick: newTickTrace(s.state, due[0])}
 			err = s.createTickWant(batch, formatTickWantID(job.Info.Name, due[0], index), created)
 		}
 		if err != nil {
@@ -60,18 +58,10 @@ func formatTickWantID(jobName string, tick time.Time, index int) string {
 	return fmt.Sprintf("%s%s:%s:%d", tickWantIDPrefix, jobName, tick.Format(model.TickLayout), index)
 }
 
-// parseTickWantID returns the tick in an id that starts with a result of formatTickWantID.
-func parseTickWantID(id string) (tick time.Time, isTickWant bool) {
-	suffix, isTickWant := strings.CutPrefix(id, tickWantIDPrefix)
-	_, suffix, _ = strings.Cut(suffix, ":")
-	tick, err := time.Parse(model.TickLayout, suffix[:min(len(suffix), len(time.Time{}.Format(model.TickLayout)))])
-	return tick, isTickWant && err == nil
-}
-
 // createTickWant creates the want of a tick once since the last step back of the realm clock,
 // also if the tick has fired for a job of the same name that this one has replaced.
 // It taints what a firing before that step has built.
-func (s *Scheduler) createTickWant(batch *model.Batch, id string, created model.WantCreated) error {
+func (s *tickScheduler) createTickWant(batch *model.Batch, id string, created model.WantCreated) error {
 	reader, stepPosition := s.environment.Reader, s.state.Timeline.StepBackPosition
 	first, hasFired, err := reader.ReadEvent(model.KindWant.Stream(s.state.Realm, id), 0)
 	switch {
@@ -91,37 +81,10 @@ func (s *Scheduler) createTickWant(batch *model.Batch, id string, created model.
 	if err != nil {
 		return err
 	}
-	runPosition, err := s.readRunPosition(head)
-	if 0 < runPosition && runPosition < stepPosition {
-		s.taintEarlyBuild(batch, created.Partition, true)
+	start, err := reader.ReadStart(created.Partition, head)
+	if (head.State == api.PartitionBuilt || head.State == api.PartitionBuilding) && start.Position < stepPosition {
+		batch.CreateTaint(earlyTaintIDPrefix+s.generateID(), model.TaintCreated{Partition: created.Partition, Reason: earlyTickReason})
 	}
 	batch.CreateWant(id, created)
 	return err
-}
-
-// readTickPartitions returns the partitions that tick has requested, under whichever definition the job had.
-// If retention has deleted one of its wants, it adds those of the current definition.
-func (s *Scheduler) readTickPartitions(jobName string, tick time.Time) (names []string, _ error) {
-	for {
-		id := formatTickWantID(jobName, tick, len(names))
-		want, err := s.environment.Reader.ReadWant(s.state.Realm, id)
-		if err != nil {
-			return nil, err
-		}
-		if want != nil {
-			names = append(names, want.Partition)
-			continue
-		}
-		if _, _, err := s.environment.Reader.ReadEvent(model.KindWant.Stream(s.state.Realm, id), 0); !model.IsDeleted(err) {
-			return names, err
-		}
-		for _, job := range s.state.ActiveJobs() {
-			if job.Info.Name == jobName && job.Spec.Ticks != nil {
-				expanded, _ := job.Spec.Ticks.ExpandPartitions(s.state.Realm, tick) // A tick without valid partitions has requested none.
-				names = append(names, expanded...)
-			}
-		}
-		slices.Sort(names)
-		return slices.Compact(names), nil
-	}
 }

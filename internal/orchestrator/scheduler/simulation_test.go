@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -145,7 +146,8 @@ func (s *simulation) observeEvent(event api.Event) {
 	if _, id := model.SplitStream(event.Stream); event.Type == model.TypeWantSatisfied {
 		want, err := model.Reader(s.readStream).ReadWant(realm, id)
 		require.NoError(s.t, err)
-		if want.Source == model.SourceUser {
+		// Only the report may use a stale input, after its optional_after.
+		if want.Source == model.SourceUser && (!want.Outcome.Stale || !strings.HasPrefix(want.Partition, realm+"/c/")) {
 			s.requireCurrentInstance(want.Outcome.RunID, want.Position)
 		}
 	}

@@ -3,13 +3,12 @@ package scheduler
 import (
 	"cmp"
 	"fmt"
-	"log/slog"
-	"maps"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/orchestrator/jobspec"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 	"github.com/kolvana/realmlog/internal/orchestrator/partition"
@@ -30,23 +29,39 @@ const (
 
 var staleSearchKey = model.Key{Kind: model.KindStale, Name: "search"}
 
+// staleSearcher runs the staleSearch, and knows how far its marks reach.
+type staleSearcher struct {
+	*schedulerCore
+	rebuildTimers rebuildTimers
+	search        staleSearch
+	isSearchDue   bool
+	// hasResumedRead is true if the result of a pending read has arrived.
+	hasResumedRead bool
+	// searchedPosition is the position up to which every late event has its mark.
+	searchedPosition api.Position
+	// unsearchedJobs has, by the key of a job whose search has failed, the position that applies instead.
+	unsearchedJobs map[string]api.Position
+}
+
 // staleSearch finds the instances that late events or a new code version make stale.
 //
-// It reads the realm's log through the index, once per literal prefix of the jobs' sources, and turns the events into
-// checks. A position is recorded only once its checks are complete. A check compares positions in the log and reads
+// Each pass continues one sourceScan per literal prefix of the jobs' sources, and turns the events into checks.
+// A position is recorded only once its checks are complete. A check compares positions in the log and reads
 // no clock, so repeating it after a failover has no further effect. The zero value continues from the State.
 type staleSearch struct {
-	// positions is ahead of State.SourcePositions. unreadPrefixes is the remainder of the current pass over them.
-	positions      map[string]api.Position
-	unreadPrefixes []string
-	// cursors continue the reads. After a restore they differ from positions, and a page can end without an event.
-	cursors map[string]api.Cursor
-	checks  []staleCheck
-	// skippedJobs has the keys of the jobs for which the current pass has failed.
-	skippedJobs []string
-	// startPosition is that of the State at the start of the current pass.
-	startPosition api.Position
-	// recordDeadline is the monotonic time by which positions are recorded. It is 0 unless a source event has been read since the last record.
+	// scans is ahead of State.SourcePositions. unreadScans is the remainder of the current pass over them.
+	scans, unreadScans []*sourceScan
+	checks             []staleCheck
+	// limits becomes Scheduler.unsearchedJobs at the end of the current pass.
+	limits map[string]api.Position
+	// startPosition and topologyPosition are those of the State and the topology at the start of the current pass.
+	startPosition, topologyPosition api.Position
+	// isResumption is true if only the result of a read has started the current pass. It then
+	// starts no other merged read, whose result would start the next pass, and so on without end.
+	isResumption bool
+	// hasUnreadPage is true if the current pass has left a part of the merged order to the next.
+	hasUnreadPage bool
+	// recordDeadline is the monotonic time by which positions are recorded. It is 0 unless they precede a source event that has been read.
 	recordDeadline time.Duration
 	// otherRecordDeadline is recordDeadline for the other events, apart from the last record itself.
 	otherRecordDeadline time.Duration
@@ -54,32 +69,21 @@ type staleSearch struct {
 	hasUncommittedStep bool
 }
 
-// staleCheck examines one partition of job or, if partition is empty, all that have values.
-type staleCheck struct {
-	job       *model.Job
-	partition string
-	values    map[string]string
-	// prefix, stream and position are those of a source event. If position is 0, the check compares code versions.
-	prefix, stream string
-	position       api.Position
-	// lastListed is the last partition stream that has been examined.
-	lastListed string
-}
+func (s *staleSearch) hasBacklog() bool { return len(s.checks)+len(s.unreadScans) > 0 }
 
-func (s *staleSearch) hasBacklog() bool { return len(s.checks)+len(s.unreadPrefixes) > 0 }
-
-func (s *Scheduler) searchStaleInstances() error {
-	if s.search.hasUncommittedStep || s.search.positions == nil {
-		s.search = staleSearch{positions: make(map[string]api.Position), cursors: make(map[string]api.Cursor)}
+func (s *staleSearcher) searchStaleInstances(isResumption bool) error {
+	if s.search.hasUncommittedStep {
+		s.search = staleSearch{}
 	}
 	search := &s.search
 	search.hasUncommittedStep = true
 	if !search.hasBacklog() {
 		s.startSearchPass()
+		search.isResumption = isResumption
 	}
 	decision := s.newDecision(staleSearchKey)
 	s.readSourceEvents()
-	s.runStaleChecks(decision.Batch)
+	isPending := s.runStaleChecks(decision.Batch)
 	if len(search.checks) == 0 {
 		s.recordSourcePositions(decision.Batch)
 	}
@@ -87,11 +91,12 @@ func (s *Scheduler) searchStaleInstances() error {
 	if !s.addUnlessEmpty(decision) {
 		s.completeSearchStep()
 	}
-	s.hasBacklog = s.hasBacklog || search.hasBacklog()
+	s.isSearchDue = s.isSearchDue || search.hasUnreadPage
+	s.hasBacklog = s.hasBacklog || !isPending && (search.hasBacklog() || search.hasUnreadPage)
 	return nil
 }
 
-func (s *Scheduler) completeSearchStep() {
+func (s *staleSearcher) completeSearchStep() {
 	s.search.hasUncommittedStep = false
 	if !s.search.hasBacklog() {
 		s.searchedPosition = s.search.startPosition
@@ -100,11 +105,20 @@ func (s *Scheduler) completeSearchStep() {
 	}
 }
 
-func (s *Scheduler) startSearchPass() {
-	s.search.startPosition = s.state.Position
-	maps.DeleteFunc(s.search.positions, func(prefix string, _ api.Position) bool { return s.state.SourcePositions[prefix] == 0 })
-	maps.DeleteFunc(s.search.cursors, func(prefix string, _ api.Cursor) bool { return s.state.SourcePositions[prefix] == 0 })
-	s.search.unreadPrefixes = slices.Sorted(maps.Keys(s.state.SourcePositions))
+func (s *staleSearcher) startSearchPass() {
+	search, previous := &s.search, make(map[scanKey]*sourceScan)
+	search.startPosition = s.state.Position
+	search.topologyPosition = s.topology.Position
+	search.hasUnreadPage = false
+	search.limits = make(map[string]api.Position)
+	for _, scan := range search.scans {
+		previous[scan.scanKey] = scan
+	}
+	search.scans = nil
+	for _, key := range s.newSourceReader().listScanKeys() {
+		search.scans = append(search.scans, cmp.Or(previous[key], &sourceScan{scanKey: key}))
+	}
+	search.unreadScans = slices.DeleteFunc(slices.Clone(search.scans), func(scan *sourceScan) bool { return scan.isComplete })
 	for _, job := range s.state.ActiveJobs() {
 		if s.state.UnscannedJobs[job.Key] {
 			s.search.checks = append(s.search.checks, staleCheck{job: job})
@@ -112,198 +126,159 @@ func (s *Scheduler) startSearchPass() {
 	}
 }
 
-func (s *Scheduler) readSourceEvents() {
+func (s *staleSearcher) readSourceEvents() {
 	search := &s.search
-	for eventCount := 0; len(search.unreadPrefixes) > 0 && len(search.checks) < maxRoundStaleChecks && eventCount < maxRoundSourceEvents; {
-		prefix := search.unreadPrefixes[0]
-		search.unreadPrefixes = search.unreadPrefixes[1:]
-		if s.state.SourcePositions[prefix] == 0 {
+	for eventCount := 0; len(search.unreadScans) > 0 && len(search.checks) < maxRoundStaleChecks && eventCount < maxRoundSourceEvents; {
+		scan := search.unreadScans[0]
+		search.unreadScans = search.unreadScans[1:]
+		if s.state.SourcePositions[scan.prefix] == 0 {
 			continue // Its last job has been deleted.
 		}
-		filter := api.Filter{StreamPrefix: s.state.Realm + "/" + prefix}
-		if isUnmatchable(filter) {
-			search.positions[prefix] = max(search.positions[prefix], s.topology.Position)
+		if search.isResumption && scan.isMerged && scan.pendingSince == 0 {
+			s.visitSources(scan, func(job *model.Job, _ *jobspec.Source) { s.limitSearchedPosition(job, scan.position) })
 			continue
 		}
-		after := search.cursors[prefix]
-		if recorded := s.state.SourcePositions[prefix]; recorded > search.positions[prefix] {
-			after, search.positions[prefix] = api.Cursor(recorded), recorded
-		}
-		page, err := s.environment.ReadEvents(api.ReadEventsRequest{
-			Realm: s.state.Realm, After: after, History: api.CurrentHistory,
-			Filter: filter, Limit: maxRoundSourceEvents, Stale: true,
-		})
+		var page sourcePage
+		var err error
+		s.trackReads(model.Key{Kind: model.KindStale, Name: fmt.Sprint(scan.scanKey)}, func() { page, err = s.newSourceReader().readSourcePage(scan) })
 		hasOutdatedJobs := false
-		if err == nil {
-			hasOutdatedJobs, err = s.mayFollowJobChange(page.Events)
+		if err == nil && len(page.Events) > 0 {
+			hasOutdatedJobs, err = s.mayFollowJobChange(page.end)
 		}
-		if err != nil {
-			s.skipPrefix(prefix, err)
-			continue
-		} else if hasOutdatedJobs {
-			search.cursors[prefix], search.unreadPrefixes = after, append(search.unreadPrefixes, prefix)
+		switch {
+		case (model.IsDeleted(err) || model.IsLost(err)) && (scan.isMerged || scan.isBounded()):
+			s.passUnreadableEvents(scan, err)
+		case model.IsPending(err) && !scan.isAbandoned():
+			scan.pendingSince = cmp.Or(scan.pendingSince, s.state.Position)
+			s.visitSources(scan, func(job *model.Job, _ *jobspec.Source) { s.limitSearchedPosition(job, scan.position) })
+		case api.IsTransient(err):
+			s.visitSources(scan, func(job *model.Job, _ *jobspec.Source) { s.skipJob(job, err) })
+		case err != nil:
+			s.skipScan(scan, err)
+		case hasOutdatedJobs:
+			search.unreadScans = append(search.unreadScans, scan)
 			return
-		}
-		s.addSourceChecks(prefix, page.Events)
-		search.cursors[prefix] = page.Cursor
-		if len(page.Events) > 0 {
-			search.positions[prefix] = page.Events[len(page.Events)-1].Position
-			search.recordDeadline = cmp.Or(search.recordDeadline, s.environment.Monotonic+maxUnrecordedAge)
-		}
-		eventCount += len(page.Events) + readCost
-		if page.End {
-			search.positions[prefix] = max(search.positions[prefix], s.topology.Position)
-		} else {
-			search.unreadPrefixes = append(search.unreadPrefixes, prefix)
+		default:
+			s.acceptSourcePage(scan, page)
+			scan.pendingSince = 0
+			eventCount += len(page.Events) + readCost
 		}
 	}
 }
 
-// mayFollowJobChange reports whether one of events can follow a change of the jobs that the State does not include. A later round must read it again.
-func (s *Scheduler) mayFollowJobChange(events []api.Event) (bool, error) {
-	if len(events) == 0 || events[len(events)-1].Position <= s.state.Position {
+// mayFollowJobChange reports whether an event at position can follow a change of the jobs that the State does not include. A later round must read it again.
+func (s *staleSearcher) mayFollowJobChange(position api.Position) (bool, error) {
+	if position <= s.state.Position {
 		return false, nil
 	}
 	catalog, _, err := s.environment.Reader.ReadEvent(model.CatalogStream(s.state.Realm), api.StreamEnd)
 	return catalog.Position > s.state.Position, err
 }
 
-// isUnmatchable reports whether the prefix of filter is longer than any stream. The store refuses such a filter.
-func isUnmatchable(filter api.Filter) bool { return len(filter.StreamPrefix) > api.MaxStreamBytes }
-
-func (s *Scheduler) addSourceChecks(prefix string, events []api.Event) {
+// visitSources calls visit with each source of an active job that scan reads.
+func (s *staleSearcher) visitSources(scan *sourceScan, visit func(*model.Job, *jobspec.Source)) {
 	for _, job := range s.state.ActiveJobs() {
 		for _, source := range job.Spec.Sources {
-			if source.LiteralPrefix() == prefix {
-				s.search.checks = append(s.search.checks, s.listSourceChecks(job, source, events)...)
+			if scan.isOfSource(source) {
+				visit(job, source)
 			}
 		}
 	}
 }
 
-// listSourceChecks returns a check for the last event of each partition, or of each set of partitions.
-func (s *Scheduler) listSourceChecks(job *model.Job, source *jobspec.Source, events []api.Event) (checks []staleCheck) {
-	isMatchedStream, isExpanded, isListed := make(map[string]bool), make(map[string]bool), make(map[string]bool)
-	for _, event := range slices.Backward(events) {
-		if isMatchedStream[event.Stream] || strings.HasPrefix(event.Stream, model.StreamPrefix(s.state.Realm)) {
-			continue
-		}
-		isMatchedStream[event.Stream] = source.TimeField == ""
-		_, streamName := api.SplitStream(event.Stream)
-		for _, values := range source.MatchStream(streamName) {
-			for _, name := range s.listEventPartitions(job, source, values, event, isExpanded) {
-				// Several splits of a segment can give one name, and checkPartition accepts only that of the job's pattern.
-				if key := fmt.Sprint(name, values); !isListed[key] {
-					isListed[key] = true
-					checks = append(checks, staleCheck{job: job, partition: name, values: values, prefix: source.LiteralPrefix(), stream: event.Stream, position: event.Position})
-				}
-			}
-		}
+func (s *staleSearcher) acceptSourcePage(scan *sourceScan, page sourcePage) {
+	search := &s.search
+	s.visitSources(scan, func(job *model.Job, source *jobspec.Source) {
+		search.checks = append(search.checks, s.newSourceReader().listSourceChecks(scan, job, source, &page)...)
+	})
+	if len(page.Events) > 0 {
+		scan.lastEventPosition = page.end
+		search.recordDeadline = cmp.Or(search.recordDeadline, s.environment.Monotonic+maxUnrecordedAge)
 	}
-	return checks
+	if scan.isMerged && int64(page.Cursor-scan.cursor) > int64(page.end-scan.position) {
+		search.otherRecordDeadline = cmp.Or(search.otherRecordDeadline, s.environment.Monotonic+maxUnrecordedOtherAge)
+	}
+	scan.advance(page)
+	switch {
+	case scan.isMerged:
+		// A site's backlog can take long, so it delays only the wants that depend on it.
+		search.hasUnreadPage = search.hasUnreadPage || !page.End
+		if scan.position < search.startPosition {
+			// A page that was pending can precede the wants that wait.
+			isOutdated := 0 < scan.pendingSince && scan.pendingSince < search.startPosition
+			search.hasUnreadPage = search.hasUnreadPage || isOutdated && s.staleWaiters.Len() > 0
+			s.visitSources(scan, func(job *model.Job, _ *jobspec.Source) { s.limitSearchedPosition(job, scan.position) })
+		}
+	case !page.End && !scan.isComplete:
+		search.unreadScans = append(search.unreadScans, scan)
+	}
 }
 
-// listEventPartitions returns one empty name if values leave a variable of the job's pattern open.
-// It returns none for a time and values that are in isExpanded, to which it adds them.
-func (s *Scheduler) listEventPartitions(job *model.Job, source *jobspec.Source, values map[string]string, event api.Event, isExpanded map[string]bool) []string {
-	if source.TimeField == "" {
-		if path, err := partition.Substitute(job.Info.Partition, values); err == nil {
-			return []string{s.state.Realm + "/" + path}
-		}
-		return []string{""}
-	}
-	eventTime, isValid := source.ReadEventTime(event.Data)
-	if !isValid {
-		eventTime = event.Time
-	}
-	if !isValid && !s.jobsWithInvalidTimes[job.Key] {
-		s.jobsWithInvalidTimes[job.Key] = true
-		slog.Warn("an event has no valid time_field, so its commit time selects its partition",
-			"job", job.Info.Name, "time_field", source.TimeField, "stream", event.Stream, "version", event.Version)
-	}
-	key := fmt.Sprint(source.FormatTime(eventTime), values)
-	if isExpanded[key] {
-		return nil
-	}
-	isExpanded[key] = true
-	names, _ := source.ExpandPartitions(s.state.Realm, values, eventTime) // No partition has an invalid name.
-	return names
+// passUnreadableEvents makes every instance stale that may lack an event that scan cannot read any more, and continues after those events.
+func (s *staleSearcher) passUnreadableEvents(scan *sourceScan, cause error) {
+	scan.position = s.state.Position
+	scan.lastEventPosition = scan.position
+	scan.hasCursor = false
+	scan.isComplete = scan.isBounded()
+	s.visitSources(scan, func(job *model.Job, _ *jobspec.Source) {
+		s.search.checks = append(s.search.checks, staleCheck{
+			job: job, scan: scan, position: scan.position, cause: fmt.Sprintf("source %s may have unreadable events (%v)", scan.prefix, cause),
+		})
+	})
 }
 
-func (s *Scheduler) runStaleChecks(batch *model.Batch) {
+// runStaleChecks reports whether the next check waits for a pending read.
+func (s *staleSearcher) runStaleChecks(batch *model.Batch) (isPending bool) {
 	search := &s.search
 	for checkCount := 0; len(search.checks) > 0 && checkCount < maxRoundStaleChecks; {
-		check := &search.checks[0]
+		check, unchanged := &search.checks[0], search.checks[0]
 		names, isComplete, err := s.listCheckedPartitions(check)
 		for index := 0; err == nil && index < len(names); index++ {
 			err = s.checkPartition(batch, check, names[index])
 		}
 		checkCount += max(len(names), 1)
-		if err != nil && check.position != 0 {
-			s.skipPrefix(check.prefix, err)
+		if model.IsPending(err) {
+			*check = unchanged
+			return true
+		} else if err != nil && check.scan != nil {
+			s.skipScan(check.scan, err)
 			continue
 		} else if err != nil {
 			s.skipJob(check.job, err)
 			search.checks = search.checks[1:]
 			continue
 		}
-		if isComplete && check.position == 0 {
+		if isComplete && check.scan == nil {
 			batch.Add(model.ScanStream(s.state.Realm), api.AnyVersion, model.TypeInstancesScanned, model.InstancesScanned{JobKey: check.job.Key, JobVersion: check.job.Info.Version})
 		}
 		if isComplete {
 			search.checks = search.checks[1:]
 		}
 	}
+	return false
 }
 
-// listCheckedPartitions returns the next page of a superset of the partitions of check.
-func (s *Scheduler) listCheckedPartitions(check *staleCheck) (names []string, isComplete bool, _ error) {
-	if check.partition != "" {
-		return []string{check.partition}, true, nil
-	}
-	literals, variables := partition.SplitTemplate(check.job.Info.Partition)
-	prefix := literals[0]
-	for index := 0; index < len(variables) && check.values[variables[index]] != ""; index++ {
-		prefix += check.values[variables[index]] + literals[index+1]
-	}
-	if len(prefix) > api.MaxPartitionPathBytes {
-		return nil, true, nil
-	}
-	list, err := s.environment.ListStreams(api.ListStreamsRequest{Prefix: model.KindPartition.Stream(s.state.Realm, prefix), After: check.lastListed, Limit: maxRoundStaleChecks, Stale: true})
-	for _, listed := range list.Streams {
-		_, path := model.SplitStream(listed.Stream)
-		names = append(names, s.state.Realm+"/"+path)
-		check.lastListed = listed.Stream
-	}
-	return names, list.End, err
-}
-
-func (s *Scheduler) checkPartition(batch *model.Batch, check *staleCheck, name string) error {
+func (s *staleSearcher) checkPartition(batch *model.Batch, check *staleCheck, name string) error {
 	job, values := s.state.ActiveJobs().FindJob(name)
-	if job == nil || job.Key != check.job.Key || partition.Validate(name) != nil {
+	if job == nil || job.Key != check.job.Key || partition.Validate(name) != nil || !check.includes(values) {
 		return nil
-	}
-	for variable, value := range check.values {
-		if values[variable] != value {
-			return nil
-		}
 	}
 	head, err := s.environment.Reader.ReadPartition(name)
 	if err != nil {
 		return err
 	}
-	if check.position != 0 {
+	if check.scan != nil {
 		return s.checkLateEvent(batch, check, name, head)
 	}
-	if !isReplaceable(head) || head.CodeVersion == job.Info.CodeVersion || !s.state.UnscannedJobs[job.Key] {
+	if !isReplaceable(head) || job.MatchesVersion(head.CodeVersion) || !s.state.UnscannedJobs[job.Key] {
 		return nil
 	}
 	return s.markStale(batch, name, model.PartitionStale{RunID: head.RunID, Reason: model.DescribeOtherVersion(head.CodeVersion, &job.Info), Immediate: true})
 }
 
-// checkLateEvent ignores a partition that is missing or tainted, because its next run starts after the event.
-func (s *Scheduler) checkLateEvent(batch *model.Batch, check *staleCheck, name string, head model.PartitionHead) (err error) {
-	if !isReplaceable(head) {
+// checkLateEvent ignores a partition that has no run or is tainted, because its next run starts after the event.
+func (s *staleSearcher) checkLateEvent(batch *model.Batch, check *staleCheck, name string, head model.PartitionHead) (err error) {
+	if !isReplaceable(head) || head.State != api.PartitionBuilding && head.Position <= check.exemptEnd {
 		return nil
 	}
 	start := head
@@ -313,13 +288,13 @@ func (s *Scheduler) checkLateEvent(batch *model.Batch, check *staleCheck, name s
 	if err != nil || start.Position > check.position {
 		return err
 	}
-	s.ensureRebuildTimer(name).lastArrival = s.environment.Monotonic
-	reason := model.FormatMessage("stream %s has an event at position %d, after the start of run %s", check.stream, check.position, head.RunID)
+	s.rebuildTimers.ensureTimer(name, s.environment.Monotonic).lastArrival = s.environment.Monotonic
+	reason := model.FormatMessage("%s, after the start of run %s", check.cause, head.RunID)
 	return s.markStale(batch, name, model.PartitionStale{RunID: head.RunID, Reason: reason})
 }
 
 // markStale omits a stream that an application has sealed, for which the store would always refuse batch.
-func (s *Scheduler) markStale(batch *model.Batch, name string, stale model.PartitionStale) error {
+func (s *schedulerCore) markStale(batch *model.Batch, name string, stale model.PartitionStale) error {
 	stream := model.StaleStream(name)
 	if marked := s.state.Stale[name]; marked != nil && marked.RunID == stale.RunID || batch.Contains(stream) {
 		return nil
@@ -331,21 +306,82 @@ func (s *Scheduler) markStale(batch *model.Batch, name string, stale model.Parti
 	return err
 }
 
-func (s *Scheduler) recordSourcePositions(batch *model.Batch) {
-	isDue := s.search.recordDeadline > 0 && s.environment.Monotonic >= s.search.recordDeadline
+func (s *staleSearcher) recordSourcePositions(batch *model.Batch) {
+	search, now := &s.search, s.environment.Monotonic
+	scanned := s.summarizeScans()
+	isDue := len(scanned.Findings.AbandonedRanges)+len(scanned.Gaps) > 0
+	for _, scan := range search.scans {
+		// A merged event follows its position, so only the position of a later own event, such as a record, passes it.
+		if recorded := s.state.SourcePositions[scan.prefix]; scan.isMerged && 0 < recorded && recorded <= scan.lastEventPosition {
+			search.recordDeadline = cmp.Or(search.recordDeadline, now+maxUnrecordedAge)
+		}
+	}
 	limit := api.Position(maxUnrecordedPositions)
-	if s.search.recordDeadline > 0 {
+	if search.recordDeadline > 0 {
 		limit = maxUnrecordedSourcePositions
 	}
 	for prefix, recorded := range s.state.SourcePositions {
-		if s.search.positions[prefix] > recorded+1 {
-			s.search.otherRecordDeadline = cmp.Or(s.search.otherRecordDeadline, s.environment.Monotonic+maxUnrecordedOtherAge)
-			isDue = isDue || s.environment.Monotonic >= s.search.otherRecordDeadline
+		if scanned.Positions[prefix] > recorded+1 {
+			search.otherRecordDeadline = cmp.Or(search.otherRecordDeadline, now+maxUnrecordedOtherAge)
 		}
-		if isDue || s.search.positions[prefix] >= recorded+limit {
-			s.search.recordDeadline, s.search.otherRecordDeadline = 0, 0
-			batch.Add(model.ScanStream(s.state.Realm), api.AnyVersion, model.TypeSourcesScanned, model.SourcesScanned{Positions: s.search.positions})
-			return
+		isDue = isDue || scanned.Positions[prefix] >= recorded+limit
+	}
+	hasPassed := func(deadline time.Duration) bool { return 0 < deadline && deadline <= now }
+	if !isDue && !hasPassed(search.recordDeadline) && !hasPassed(search.otherRecordDeadline) {
+		return
+	}
+	search.recordDeadline, search.otherRecordDeadline = 0, 0
+	for _, scan := range search.scans {
+		scan.findings = model.SourceFindings{}
+	}
+	batch.Add(model.ScanStream(s.state.Realm), api.AnyVersion, model.TypeSourcesScanned, scanned)
+}
+
+// summarizeScans returns what all scans of each prefix, abandoned range and gap have completed.
+func (s *staleSearcher) summarizeScans() model.SourcesScanned {
+	scanned := model.SourcesScanned{Positions: make(map[string]api.Position), Gaps: s.listExaminedGaps()}
+	incompleteRanges := make(map[api.LostRange]bool)
+	for _, scan := range s.search.scans {
+		if scan.isAbandoned() {
+			incompleteRanges[scan.abandoned] = incompleteRanges[scan.abandoned] || !scan.isComplete
+		}
+		if scan.isBounded() {
+			continue
+		}
+		position, hasOtherScan := scanned.Positions[scan.prefix]
+		if !hasOtherScan && !scan.isMerged && strings.Contains(scan.prefix, "/") {
+			// A realm that the prefix names may have been mirrored since the topology was read.
+			position = s.search.topologyPosition
+		} else if !hasOtherScan {
+			position = scan.position
+		}
+		scanned.Positions[scan.prefix] = min(position, scan.position)
+	}
+	if s.topology.FormatVersion < format.V3 {
+		return scanned
+	}
+	findings := &scanned.Findings
+	for _, job := range s.state.ActiveJobs() {
+		findings.AddInvalidTimes(job, s.state.SourceFindings.InvalidTimes[job.Key])
+		for _, scan := range s.search.scans {
+			findings.AddInvalidTimes(job, scan.findings.InvalidTimes[job.Key])
 		}
 	}
+	for _, scan := range s.search.scans {
+		isRecorded := slices.Contains(s.state.SourceFindings.AbandonedRanges, scan.abandoned) || slices.Contains(findings.AbandonedRanges, scan.abandoned)
+		if scan.isAbandoned() && !incompleteRanges[scan.abandoned] && !isRecorded {
+			findings.AbandonedRanges = append(findings.AbandonedRanges, scan.abandoned)
+		}
+	}
+	return scanned
+}
+
+// listExaminedGaps returns the gaps that have scans, all of which are complete.
+func (s *staleSearcher) listExaminedGaps() []model.SourceGap {
+	isExamined := make(map[model.SourceGap]bool)
+	for _, scan := range s.search.scans {
+		areOthersComplete, hasOthers := isExamined[scan.gap]
+		isExamined[scan.gap] = scan.isComplete && (areOthersComplete || !hasOthers)
+	}
+	return slices.DeleteFunc(slices.Clone(s.state.SourceGaps), func(gap model.SourceGap) bool { return !isExamined[gap] })
 }

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
+	"github.com/kolvana/realmlog/internal/orchestrator/partition"
 )
 
 // maxRecordedWantIDs keeps RunScheduled within the size of an event.
@@ -19,12 +21,14 @@ type candidate struct {
 	outputWorkers map[string]string
 	// discoveredInputs are those with which the Resolution was made.
 	discoveredInputs []string
-	// isOutdated is true if only acceptsOutdatedLineage permits the run.
-	isOutdated bool
+	trace            model.Trace
+	replacedInputs   []api.Instance
+	// hasStaleFailure is true if the last run has failed its wants, and its sources or inputs have changed since.
+	hasStaleFailure bool
 }
 
 // evaluatePartition makes the decisions that a partition needs before it can run. It returns nil unless there are none.
-func (s *Scheduler) evaluatePartition(name string) (ready *candidate) {
+func (s *wantScheduler) evaluatePartition(name string) (ready *candidate) {
 	key, v, target := newPartitionKey(name), s.ensureVertex(name), s.state.Targets[name]
 	s.budget -= evaluationCost
 	s.ready.remove(name)
@@ -33,12 +37,22 @@ func (s *Scheduler) evaluatePartition(name string) (ready *candidate) {
 	}
 	s.timers.remove(name)
 	delete(s.unresolved, name)
+	readBudget, isExhausted := s.lineage.Budget, false
 	decisionCount, succeeded := s.attemptStep(key, func() (err error) {
 		ready, err = s.examineVertex(v, target)
+		if isExhausted = s.lineage.isExhausted(err); isExhausted {
+			s.lineage.unfinished.push(key)
+			ready = nil
+			return nil
+		}
 		return err
 	})
-	if !succeeded && v.resolved != target {
+	s.budget -= readCost * (readBudget - s.lineage.Budget)
+	if (!succeeded || isExhausted) && v.resolved != target {
 		s.unresolved[name] = true
+	}
+	if mayLackInputs(v.job) && !hasWants(target) && partition.Realm(name) == s.state.Realm {
+		s.arrivals.candidates.push(key)
 	}
 	if target == nil && len(v.waiters) == 0 {
 		s.setMissing(v, nil)
@@ -51,7 +65,7 @@ func (s *Scheduler) evaluatePartition(name string) (ready *candidate) {
 	return ready
 }
 
-func (s *Scheduler) examineVertex(v *vertex, target *model.Target) (*candidate, error) {
+func (s *wantScheduler) examineVertex(v *vertex, target *model.Target) (*candidate, error) {
 	key, isNeeded := newPartitionKey(v.name), s.updateDemand(v, target)
 	if len(v.waiters) > 0 {
 		if err := s.resolveInput(v); err != nil {
@@ -74,13 +88,13 @@ func (s *Scheduler) examineVertex(v *vertex, target *model.Target) (*candidate, 
 		return nil, s.expireWants(v.name, overdue)
 	}
 	if target.Run != nil {
-		return nil, s.cancelUnpublishableRun(target.Run)
+		return nil, s.cancelUselessRun(target)
 	}
 	if target.DeferredFailure != nil {
 		s.deferredFailures[v.name] = true
 		return nil, nil
 	}
-	if s.delayForBacklog(v.name, target) {
+	if s.backlogs.delayWants(s.state, &s.topology, v.name) {
 		return nil, nil
 	}
 	if len(v.missing) == 0 || v.resolved != target || v.discoveredCount != len(target.DiscoveredInputs) {
@@ -92,18 +106,28 @@ func (s *Scheduler) examineVertex(v *vertex, target *model.Target) (*candidate, 
 	return nil, nil
 }
 
-// cancelUnpublishableRun ends a run whose partition stream an application has sealed. The store refuses every result of its worker.
-func (s *Scheduler) cancelUnpublishableRun(run *model.Run) error {
-	head, err := s.environment.Reader.ReadPartition(run.Partition)
-	if head.IsSealed {
-		_, err = s.revokeRun(newPartitionKey(run.Partition), run, api.StreamExists,
-			model.RunOutcome{State: api.RunCanceled, Reason: model.ReasonStreamSealed, Message: head.Message})
+// cancelUselessRun ends a run with an invalid input, or one whose partition stream an application has sealed.
+func (s *wantScheduler) cancelUselessRun(target *model.Target) error {
+	run := target.Run
+	outcome := model.NewTaintedOutcome("the lineage of an input")
+	switch {
+	case target.IsSealed:
+		message := model.FormatMessage("stream %q is sealed", model.PartitionStream(run.Partition))
+		outcome = model.RunOutcome{State: api.RunCanceled, Reason: model.ReasonStreamSealed, Message: message}
+	case run.CheckedPosition >= s.state.LastTaintPosition || s.lineage.HasLocalTaints():
+		return nil
+	default:
+		s.lineage.refreshMirrors(0)
+		if verdict, err := s.lineage.EvaluateInputs(run.Partition, run.ListInputInstances()); err != nil || !verdict.IsInvalid {
+			return err
+		}
 	}
+	_, err := s.revokeRun(newPartitionKey(run.Partition), run, api.StreamExists, outcome)
 	return err
 }
 
 // checkDeadlines returns the wants whose ttl has passed, and sets the partition's timer to its next deadline.
-func (s *Scheduler) checkDeadlines(name string, target *model.Target) (overdue []*model.Want) {
+func (s *wantScheduler) checkDeadlines(name string, target *model.Target) (overdue []*model.Want) {
 	var deadlines []time.Time
 	if target.RetryAt.After(s.environment.RealmTime) {
 		deadlines = append(deadlines, target.RetryAt)
@@ -123,107 +147,181 @@ func (s *Scheduler) checkDeadlines(name string, target *model.Target) (overdue [
 }
 
 // expireWants satisfies instead a want that is examined late, but whose partition was built in time.
-func (s *Scheduler) expireWants(name string, overdue []*model.Want) error {
-	head, err := s.environment.Reader.ReadPartition(name)
-	var usableEnd api.Position
-	if err == nil && head.State == api.PartitionBuilt {
-		isBlocked, isComplete, err := s.checkLineage(name, model.Resolution{Head: head})
-		if err != nil || !isComplete {
-			return err
-		}
-		if !isBlocked {
-			usableEnd, err = s.findCurrentEnd(name, model.Resolution{Head: head})
+func (s *wantScheduler) expireWants(name string, overdue []*model.Want) error {
+	s.lineage.refreshMirrors(overdue[len(overdue)-1].Position)
+	status, err := s.lineage.EvaluatePartition(name)
+	if err != nil {
+		return err
+	}
+	built := status.Instance
+	for _, want := range overdue {
+		outcome := model.WantOutcome{State: api.WantExpired, Message: "the partition was not built within the want's ttl"}
+		// After a step back of the clock, a commit time that is still ahead says nothing about the deadline.
+		isCommitTimeAhead := built.Time.Sub(s.environment.RealmTime) > api.ClockTolerance
+		if status.HasInstance() && (!built.Time.After(want.ExpiresAt) || isCommitTimeAhead && built.Position < want.Position) {
+			outcome, err = s.decideOverdueWant(want, &status)
 		}
 		if err != nil {
 			return err
 		}
-	}
-	for _, want := range overdue {
-		outcome := model.WantOutcome{State: api.WantExpired, Message: "the partition was not built within the want's ttl"}
-		// After a step back of the clock, a commit time that is still ahead says nothing about the deadline.
-		isCommitTimeAhead := head.Time.Sub(s.environment.RealmTime) > api.ClockTolerance
-		isInTime := usableEnd > 0 && (!head.Time.After(want.ExpiresAt) || isCommitTimeAhead && head.Position < want.Position)
-		if isInTime && want.Position >= usableEnd && usableEnd > s.searchedPosition && s.isSearchActive() {
-			continue // The search for late events decides between the two outcomes.
+		if outcome.State != "" {
+			// A success that precedes the deadline can commit after the read of the head.
+			batch := s.addDecision(newPartitionKey(name))
+			batch.Require(model.PartitionStream(name), status.Head.Version)
+			s.endWant(batch, want, outcome)
 		}
-		if isInTime && want.Position < usableEnd {
-			outcome = model.WantOutcome{State: api.WantSatisfied, RunID: head.RunID}
-		}
-		// A success that precedes the deadline can commit after the read of head.
-		batch := s.addDecision(newPartitionKey(name))
-		batch.Require(model.PartitionStream(name), head.Version)
-		batch.EndWant(want.ID, outcome)
 	}
-	return err
+	return nil
 }
 
-func (s *Scheduler) resolveTarget(v *vertex, target *model.Target) (*candidate, error) {
-	v.resolved, v.cycle = nil, nil
-	discoveredInputs, needsCurrentInputs, err := s.listDiscoveredInputs(v.name, target)
-	if err != nil {
-		return nil, err
+// decideOverdueWant returns the outcome of a want whose partition was built in time, or none while the search for late events has yet to decide it.
+func (s *wantScheduler) decideOverdueWant(want *model.Want, status *model.Status) (model.WantOutcome, error) {
+	expired := model.WantOutcome{State: api.WantExpired, Message: "the partition was built within the want's ttl, but is invalid"}
+	if status.IsInvalid {
+		return expired, nil
 	}
-	resolution, err := s.state.ActiveJobs().Resolve(s.readHead, v.name, discoveredInputs, s.state.DefinedJobs(), s.matchRealms)
-	s.budget -= len(resolution.Inputs) + len(resolution.Missing)
-	if err != nil || resolution.Head.Position > s.state.Position {
+	use, covered, err := s.classifyUse(want, status)
+	switch {
+	case use == useNow:
+		return s.describeOverdueSuccess(want, status, covered)
+	case use == useAfterPoll && s.searcher.awaitsSearch(&status.Verdict, want.Position):
+		return model.WantOutcome{}, err
+	}
+	expired.Message = "the partition was built within the want's ttl, but is not known to be current"
+	return expired, err
+}
+
+// resolveTarget decides the wants of a partition from the result of the model.Evaluator, or finds what its run needs.
+func (s *wantScheduler) resolveTarget(v *vertex, target *model.Target) (*candidate, error) {
+	v.resolved, v.cycle = nil, nil
+	var refreshPosition api.Position
+	for _, want := range target.Wants {
+		position := want.Position
+		if backfill := s.state.Backfills[want.BackfillID]; backfill != nil {
+			position = backfill.Position
+		}
+		refreshPosition = max(refreshPosition, position)
+	}
+	s.lineage.refreshMirrors(refreshPosition)
+	status, err := s.lineage.EvaluatePartition(v.name)
+	if err != nil || status.Head.Position > s.state.Position {
 		// A record that the State does not include marks the partition dirty when it is applied.
 		s.unresolved[v.name] = true
 		return nil, err
 	}
-	if resolution.Failure != "" {
-		s.failWants(v.name, "%s", resolution.Failure)
+	if s.awaitsTaint(v.name, &status) {
 		return nil, nil
 	}
-	requested, err := s.omitOptionalInputs(v.name, target, &resolution)
+	if isEarly, err := s.awaitsTick(v.name, target); isEarly || err != nil {
+		s.setMissing(v, nil)
+		return nil, err
+	}
+	wants := target.Wants
+	if status.HasInstance() {
+		if wants, err = s.useInstance(v, target, &status); len(wants) == 0 || err != nil {
+			return nil, err
+		}
+	}
+	v.required = selectRequirement(wants)
+	return s.prepareRun(v, target, &status)
+}
+
+// prepareRun returns nil unless the partition of v needs only a slot.
+func (s *wantScheduler) prepareRun(v *vertex, target *model.Target, status *model.Status) (*candidate, error) {
+	var inherited []string
+	var err error
+	if target.LastRunEnd == 0 {
+		inherited, err = inheritDiscoveredInputs(s.environment.Reader, s.state, v.name, &status.Instance.PartitionRecord)
+	}
+	ready := &candidate{rank: v.demand.rank, discoveredInputs: s.state.ListDiscoveredInputs(target, inherited...)}
+	ready.hasStaleFailure = status.Head.IsFinalFailure() && status.DirectStaleness >= model.StaleLate
+	if err == nil {
+		ready.Resolution, err = s.resolveRun(v.name, status, ready.discoveredInputs)
+	}
 	if err != nil {
 		return nil, err
 	}
-	err = s.awaitInputs(v, target, requested)
-	if len(resolution.MissingOptional) > 0 {
-		v.resolved = nil // It is resolved at each evaluation, because it can run while optional inputs are missing.
+	if ready.Failure != "" && ready.Job != nil && ready.Job.Spec.HasRealmPattern() && s.topologyPosition < target.Wants[len(target.Wants)-1].Position {
+		// A realm may have stopped being retired between the last poll and the want.
+		s.staleWaiters.push(newPartitionKey(v.name))
+		return nil, nil
 	}
-	if err != nil || len(resolution.Missing) > 0 {
+	if ready.Failure != "" {
+		s.endWants(v.name, model.WantOutcome{State: api.WantFailed, Message: ready.Failure, FailureKind: ready.FailureKind})
+		return nil, nil
+	}
+	covered, hasInputs, err := s.collectInputs(v, target, status, &ready.Resolution)
+	if err != nil || !hasInputs || s.taintLostInputs(v.name, target, ready.Inputs) {
 		return nil, err
 	}
-	isBlocked, isComplete, err := s.checkLineage(v.name, resolution)
-	isOutdated := false
-	if isBlocked && isComplete && !needsCurrentInputs {
-		isOutdated, err = s.acceptsOutdatedLineage(v.name, resolution)
+	if target.RetryAt.After(s.environment.RealmTime) || s.state.FindRevokedRun(v.name) != nil {
+		return nil, nil
 	}
+	if status.HasInstance() && !s.mayReplaceInstance(v, target, status, &ready.Resolution) {
+		return nil, nil
+	}
+	if s.awaitsOutputs(v.name, ready.Inputs) {
+		return nil, nil
+	}
+	ready.trace = model.Trace{SourcePosition: max(covered.currentUntil, 1), HasStaleInputs: covered.isStale}
+	if built := status.Instance; built.RunID != "" {
+		ready.trace.Replaces = &model.InstanceRecord{Instance: api.Instance{Partition: v.name, RunID: built.RunID}, Version: built.Version}
+		ready.replacedInputs = built.Inputs
+	}
+	if ready.trace.Tick, err = s.findTick(target.Wants[0], s.lineage.ReadHead); err == nil {
+		ready.outputWorkers, err = s.environment.Reader.ReadOutputWorkers(s.state.Realm, ready.Inputs)
+	}
+	return ready, err
+}
+
+func (s *wantScheduler) resolveRun(name string, status *model.Status, discoveredInputs []string) (model.Resolution, error) {
+	resolution, err := s.state.ActiveJobs().ResolveRun(s.lineage.ReadUsableInstance, name, status.Head, discoveredInputs, s.state.DefinedJobs(), s.matchRealms)
+	s.budget -= len(resolution.Inputs) + len(resolution.Missing)
+	return resolution, err
+}
+
+// collectInputs requests the inputs that the partition of v lacks, or has only outdated instances of. It reports whether it waits for none.
+func (s *wantScheduler) collectInputs(v *vertex, target *model.Target, status *model.Status, resolution *model.Resolution) (_ coverage, hasInputs bool, _ error) {
+	requested, err := s.omitOptionalInputs(v.name, target, status, resolution)
 	if err != nil {
-		return nil, err
-	} else if isBlocked && !isOutdated {
-		return nil, s.failWantsWithRetiredInput(v.name, resolution.Inputs)
+		return coverage{}, false, err
 	}
-	currentEnd := s.state.Position + 1
-	if !isOutdated {
-		currentEnd, err = s.findCurrentEnd(v.name, resolution)
+	instances := model.ListInstances(resolution.Inputs)
+	verdict, err := s.lineage.EvaluateInputs(v.name, instances)
+	covered, outdated := s.coverVerdict(&verdict), []string(nil)
+	if err == nil && (verdict.Staleness >= model.StaleLate || len(verdict.HiddenRealms) > 0) {
+		covered, outdated, err = s.coverInputs(v, target, instances, resolution.Required)
 	}
-	switch {
-	case err != nil || target.Wants[0].Position >= currentEnd:
-		return nil, err
-	case resolution.Head.State == api.PartitionBuilt && isOutdated:
-		s.satisfyWantsFromOutdatedLineage(v.name, resolution.Head.RunID)
-	case resolution.Head.State == api.PartitionBuilt:
-		s.endWantsBefore(v.name, currentEnd, model.WantOutcome{State: api.WantSatisfied, RunID: resolution.Head.RunID})
-	case s.taintLostInputs(v.name, target, resolution.Inputs):
-	case !target.RetryAt.After(s.environment.RealmTime) && s.state.FindRevokedRun(v.name) == nil:
-		outputWorkers, err := s.environment.Reader.ReadOutputWorkers(s.state.Realm, resolution.Inputs)
-		return &candidate{resolution, v.demand.rank, outputWorkers, discoveredInputs, isOutdated}, err
+	if err == nil {
+		err = s.awaitInputs(v, target, slices.Sorted(slices.Values(slices.Concat(requested, outdated))))
 	}
-	return nil, nil
+	if len(resolution.MissingOptional)+len(outdated) > 0 || status.HasInstance() {
+		v.resolved = nil // It is resolved at each evaluation, because it can proceed while inputs are missing.
+	}
+	if err != nil || len(resolution.Missing)+len(outdated) > 0 {
+		return covered, false, err
+	}
+	covered = covered.intersect(s.coverVerdict(&model.Verdict{HasRealmPattern: resolution.Job.Spec.HasRealmPattern()}))
+	if s.awaitsPolledFacts(v.name, &verdict, covered, v.required) {
+		return covered, false, nil
+	}
+	if !verdict.NeedsConfirmation || v.required.confirmedPosition == 0 {
+		return covered, true, nil
+	}
+	// The run would otherwise read an input that its owner replaces when it is asked.
+	confirmed, err := s.confirmInstances(v, instances, v.required.confirmedPosition)
+	if confirmed.isPending() {
+		v.resolved = nil
+	}
+	return covered, !confirmed.isPending(), err
 }
 
-func (s *Scheduler) matchRealms(pattern string) ([]string, error) {
-	return s.topology.MatchRealms(s.state.Realm, pattern)
-}
-
-func (s *Scheduler) endWants(name string, outcome model.WantOutcome) {
+func (s *wantScheduler) endWants(name string, outcome model.WantOutcome) {
 	s.endWantsBefore(name, s.state.Position+1, outcome)
 }
 
 // endWantsBefore ends the wants of a partition that were created before position.
-func (s *Scheduler) endWantsBefore(name string, position api.Position, outcome model.WantOutcome) {
+func (s *wantScheduler) endWantsBefore(name string, position api.Position, outcome model.WantOutcome) {
 	wants := s.state.Targets[name].Wants
 	for _, want := range wants[:min(len(wants), maxRoundDecisions)] {
 		if want.Position < position {
@@ -232,12 +330,12 @@ func (s *Scheduler) endWantsBefore(name string, position api.Position, outcome m
 	}
 }
 
-func (s *Scheduler) failWants(name, format string, arguments ...any) {
+func (s *wantScheduler) failWants(name, format string, arguments ...any) {
 	s.endWants(name, model.WantOutcome{State: api.WantFailed, Message: model.FormatMessage(format, arguments...)})
 }
 
 // planRuns assigns the free slots, and then ends the deferred failures that no run can refund.
-func (s *Scheduler) planRuns() {
+func (s *wantScheduler) planRuns() {
 	if len(s.ready.heaps)+len(s.deferredFailures) == 0 {
 		return
 	}
@@ -246,11 +344,12 @@ func (s *Scheduler) planRuns() {
 	s.endDeferredFailures(capacity)
 }
 
-func (s *Scheduler) assignRuns(capacity *model.Capacity) {
+func (s *wantScheduler) assignRuns(capacity *model.Capacity) {
 	capacity.Excluded = s.leases.unresponsiveWorkers
-	capacity.ProbeDue = s.listDueProbes()
+	capacity.ProbeDue = s.leases.listDueProbes()
 	fullClasses := make(map[runClass]bool)
 	s.budget = roundBudget
+	s.lineage.Budget = maxRoundLineageReads
 	for s.budget > 0 {
 		name, class, found := s.ready.findBest(fullClasses)
 		if !found {
@@ -269,35 +368,50 @@ func (s *Scheduler) assignRuns(capacity *model.Capacity) {
 	s.hasBacklog = true
 }
 
-func (s *Scheduler) scheduleRun(name string, ready *candidate, worker *model.Worker, capacity *model.Capacity) {
+func (s *wantScheduler) scheduleRun(name string, ready *candidate, worker *model.Worker, capacity *model.Capacity) {
 	target := s.state.Targets[name]
 	run := &model.RunScheduled{
 		Partition: name, Worker: worker.Name, WorkerUser: worker.User, Attempt: target.FailedAttempts + 1,
 		Job: ready.Job.Info, Parameters: ready.Parameters, Inputs: ready.Inputs, DiscoveredInputs: ready.discoveredInputs,
 		CheckedPosition: s.state.Position, Background: ready.rank.Background, WantIDsTruncated: len(target.Wants) > maxRecordedWantIDs,
-		OutputWorkers: ready.outputWorkers, OmittedInputs: ready.Omitted, Warning: model.DescribeMixedVersions(ready.Inputs),
+		Trace: ready.trace, OutputWorkers: ready.outputWorkers, OmittedInputs: ready.Omitted, Warning: model.DescribeMixedVersions(ready.Inputs),
 		HeartbeatInterval: api.Duration(s.config.HeartbeatInterval), LeaseTimeout: api.Duration(s.config.LeaseTimeout),
 	}
-	if ready.isOutdated {
-		run.HasOutdatedInputs, run.CheckedPosition = true, 0 // The check for a client's want must continue through the inputs of this run.
+	if len(s.topology.MayHaveFormatV2) > 0 {
+		run.ReplacedInputs = ready.replacedInputs
+	}
+	for index, input := range run.Inputs {
+		if s.topology.FormatVersion >= format.V3 && partition.Realm(input.Partition) == s.state.Realm {
+			run.Inputs[index].Version = api.AnyVersion
+		}
 	}
 	for _, want := range target.Wants[:min(len(target.Wants), maxRecordedWantIDs)] {
 		run.WantIDs = append(run.WantIDs, want.ID)
 	}
-	if len(run.Inputs) > 0 && len(model.Encode(run)) > api.MaxEventBytes {
-		s.failWants(name, "the description of %d inputs exceeds %d bytes", len(run.Inputs), api.MaxEventBytes)
+	key := newPartitionKey(name)
+	inputWants := s.listOmittedInputWants(run, ready.rank)
+	if len(inputWants) > maxRunAppendWants {
+		// The run follows in the next round, with the remaining wants.
+		s.requestOmittedInputs(s.addDecision(key), inputWants[:maxRunAppendWants])
 		return
 	}
-	batch := s.addJobDecision(newPartitionKey(name))
+	decision := s.newDecision(key)
+	batch := decision.Batch
 	batch.ScheduleRun(model.NewRunID(s.state.Realm, s.generateID()), run, ready.Head.Version)
+	if batch.HasOversizedEvent() {
+		s.failWants(name, "the description of %d inputs exceeds %d bytes; use shorter names, or aggregate them in two levels", len(run.Inputs), api.MaxEventBytes)
+		return
+	}
+	s.decided[key] = s.addUnlessEmpty(decision)
+	batch.Require(model.CatalogStream(s.state.Realm), s.state.CatalogVersion)
 	// This condition fails if the first want is canceled before the run is scheduled.
 	batch.Require(model.KindWant.Stream(s.state.Realm, target.Wants[0].ID), target.Wants[0].Version)
 	batch.Require(model.KindWorker.Stream(s.state.Realm, worker.Name), worker.Version)
 	batch.Require(s.state.NameCancelStream(), s.state.CancelVersion)
-	s.requestOmittedInputs(batch, run)
-	s.resumeFailedWant(batch, name)
+	s.requestOmittedInputs(batch, inputWants)
+	s.resumeFailedWant(batch, name, ready.hasStaleFailure, run.Tick)
 	if len(run.Inputs) > 0 {
-		s.queueAncestorReport(name)
+		s.ancestors.queuePartition(name)
 	}
 	capacity.Reserve(run)
 	s.leases.probeTimes[worker.Name] = s.environment.Monotonic + probeInterval

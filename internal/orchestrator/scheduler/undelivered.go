@@ -8,7 +8,7 @@ import (
 // failUndeliveredRanges fails the taints and backfills up to position that owner has not imported, and reports whether there was one.
 // The owner must never have had a job, so that a failed taint leaves no instance in use.
 // They are read from the outbox, because the State has no backfill of another realm's partitions.
-func (s *Scheduler) failUndeliveredRanges(key model.Key, owner string, position api.Position) (found bool, _ error) {
+func (s *importScheduler) failUndeliveredRanges(key model.Key, owner string, position api.Position) (found bool, _ error) {
 	reader, decision := s.environment.Reader, s.newDecision(key)
 	page, err := reader.ReadPage(api.ReadStreamRequest{Stream: model.KindOutbox.Stream(s.state.Realm, owner), Backward: true, Limit: api.MaxPageEvents})
 	if err != nil {
@@ -36,7 +36,7 @@ func (s *Scheduler) failUndeliveredRanges(key model.Key, owner string, position 
 }
 
 // failUndeliveredRange also cancels a backfill, in case owner reads the outbox later. A taint then still applies.
-func (s *Scheduler) failUndeliveredRange(batch *model.Batch, owner string, request model.Request, reason string) error {
+func (s *importScheduler) failUndeliveredRange(batch *model.Batch, owner string, request model.Request, reason string) error {
 	stream := request.Kind.Stream(s.state.Realm, request.ID)
 	last, found, err := s.environment.Reader.ReadEvent(stream, api.StreamEnd)
 	if !found || last.Seal || batch.Contains(stream) {

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"fmt"
 	"maps"
 	"os"
 	"os/exec"
@@ -23,6 +24,12 @@ func (e *execution) buildCommand(files *workspace, httpEndpoint string) (command
 	command = supervisor.Command{Directory: files.directory, Arguments: e.scheduled.Job.Command}
 	variables := e.buildEnvironment(files)
 	variables["REALMLOG_HTTP_ENDPOINT"] = httpEndpoint
+	for _, name := range e.scheduled.Job.Secrets {
+		if variables[name] = e.Secrets[name]; variables[name] == "" {
+			return command, fmt.Errorf("worker %s has no secret %s; set that variable, and start the worker with --pass-env %[2]s",
+				e.scheduled.Worker, name)
+		}
+	}
 	codeDirectory := ""
 	if e.scheduled.Job.CodeHash != "" {
 		codeDirectory = files.resolvePath(codeDirectoryName)
@@ -54,7 +61,7 @@ func findProgram(arguments []string, codeDirectory string) (string, error) {
 
 func (e *execution) buildEnvironment(files *workspace) map[string]string {
 	variables := make(map[string]string)
-	for _, name := range slices.Concat(systemVariables, e.PassEnvironment) {
+	for _, name := range slices.Concat(systemVariables, e.InheritedVariables) {
 		if value, isSet := os.LookupEnv(name); isSet {
 			variables[name] = value
 		}

@@ -27,7 +27,23 @@ func TestJobGetsItsVariablesAndNoSecretOfTheWorker(t *testing.T) {
 		"REALMLOG_ATTEMPT=1", "REALMLOG_ENDPOINT=node:1", "PASSED=on request", "PATH=" + os.Getenv("PATH"),
 	})
 	require.NotContains(t, logs, "hunter2")
+	require.NotContains(t, logs, "DATABASE_PASSWORD")
 	require.True(t, strings.HasSuffix(logs, "\n0\n1\n2\n"), "the job inherited a descriptor: %s", logs)
+}
+
+func TestSecretReachesAJobThatNamesItAndIsRedacted(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 0)
+	f.startWorker("w")
+	setSecret := func(name string) func(*api.Job) { return func(job *api.Job) { job.Secrets = []string{name} } }
+	f.startJob("named", `echo "<$DATABASE_PASSWORD>"; echo ${#DATABASE_PASSWORD} > "$REALMLOG_OUTPUT"`, setSecret("DATABASE_PASSWORD"))
+	require.Equal(t, "7\n", string(f.awaitOutput("named").Data))
+	require.Equal(t, "<[redacted]>\n", f.readLogs(f.awaitRun("named").ID))
+
+	f.startJob("result", `echo "{\"$DATABASE_PASSWORD\": 1}" > "$REALMLOG_RESULT"`, setSecret("DATABASE_PASSWORD"))
+	require.Contains(t, f.awaitRun("result").Message, `unknown field "[redacted]"`)
+	f.startJob("unknown", "true", setSecret("HOME"))
+	require.Contains(t, f.awaitRun("unknown").Message, "start the worker with --pass-env HOME")
 }
 
 func TestOutputsReachDeclaredAndDiscoveredConsumers(t *testing.T) {

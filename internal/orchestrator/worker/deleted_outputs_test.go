@@ -3,17 +3,14 @@ package worker_test
 import (
 	"context"
 	"io"
-	"os"
-	"path/filepath"
-	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 	"github.com/kolvana/realmlog/internal/orchestrator/worker"
 )
@@ -22,11 +19,13 @@ import (
 type deletedPrefixStore struct {
 	api.Store
 	floor               api.Position
+	formatVersion       format.Version
 	isCutOff, isStalled atomic.Bool
 }
 
 func (s *deletedPrefixStore) Status(ctx context.Context) (api.Status, error) {
 	status, err := s.Store.Status(ctx)
+	status.FormatVersion = int(s.formatVersion)
 	status.Storage.Logs = []api.StoredLog{{Name: "site", FirstLocalPosition: s.floor + 1}, {Name: "hq", FirstLocalPosition: 1 << 40}}
 	return status, err
 }
@@ -43,28 +42,30 @@ func (s *deletedPrefixStore) ReadStream(ctx context.Context, request api.ReadStr
 // deletedOutputFixture has built site/calibration, whose output of several chunks is in the deleted prefix.
 type deletedOutputFixture struct {
 	*fixture
-	prefix                     *deletedPrefixStore
-	cacheDirectory, outputHash string
-	stopWorker                 func()
+	prefix                 *deletedPrefixStore
+	copyStream, outputHash string
+	stopWorker             func()
 }
 
-func newDeletedOutputFixture(t *testing.T) *deletedOutputFixture {
+func newDeletedOutputFixture(t *testing.T, formatVersion format.Version) *deletedOutputFixture {
 	t.Parallel()
 	f := &deletedOutputFixture{fixture: newFixture(t, 0)}
-	f.prefix, f.cacheDirectory = &deletedPrefixStore{Store: f.store}, filepath.Join(f.directory, "realmlog-output-cache")
-	f.startCachingWorker()
+	f.prefix = &deletedPrefixStore{Store: f.store}
+	f.startNewWorker()
 	f.startJob("calibration", `head -c 2500000 /dev/urandom > "$REALMLOG_OUTPUT"`)
-	f.outputHash = f.awaitOutput("calibration").SHA256
+	content := f.awaitOutput("calibration")
+	f.outputHash, f.copyStream = content.SHA256, model.NameCopyStream("site", model.Input{Instance: content.Instance, Output: &content.Output})
 	f.stopWorker()
 	last, err := f.store.ReadEvents(f.ctx, api.ReadEventsRequest{Realm: "site", Backward: true, Limit: 1})
 	require.NoError(t, err)
-	f.prefix = &deletedPrefixStore{Store: f.store, floor: last.Events[0].Position}
-	f.startCachingWorker()
+	f.prefix = &deletedPrefixStore{Store: f.store, floor: last.Events[0].Position, formatVersion: formatVersion}
+	f.startNewWorker()
 	return f
 }
 
-func (f *deletedOutputFixture) startCachingWorker() {
-	config := worker.Config{Store: f.prefix, Name: "w", Slots: 2, WorkDirectory: filepath.Join(f.directory, "work"), StateDirectory: f.directory}
+// startNewWorker starts a worker that has no files of an earlier one.
+func (f *deletedOutputFixture) startNewWorker() {
+	config := worker.Config{Store: f.prefix, Name: "w", Slots: 2, WorkDirectory: f.t.TempDir()}
 	cancel, wait := f.startTask(func(ctx context.Context) error { return worker.Run(ctx, config) })
 	f.stopWorker = func() {
 		cancel()
@@ -99,22 +100,39 @@ func (f *deletedOutputFixture) requireConsumerSuccess(name string) {
 	require.Contains(f.t, string(f.awaitOutput(name).Data), f.outputHash)
 }
 
-func TestDeletedOutputThatAWorkerHasReadNeedsNoUplink(t *testing.T) {
-	f := newDeletedOutputFixture(t)
-	f.requireConsumerSuccess("connected")
-	f.prefix.isCutOff.Store(true)
-	f.requireConsumerSuccess("cut")
-	f.stopWorker()
-	f.startCachingWorker()
-	f.requireConsumerSuccess("restarted")
-	f.prefix.isStalled.Store(true)
-	f.requireConsumerSuccess("stalled")
+func (f *deletedOutputFixture) countCopyEvents(stream string) int {
+	page, err := model.Reader(func(request api.ReadStreamRequest) (api.StreamPage, error) {
+		return f.store.ReadStream(f.ctx, request)
+	}).ReadPage(api.ReadStreamRequest{Stream: stream, Limit: 1})
+	require.NoError(f.t, err)
+	return int(page.LastVersion + 1)
 }
 
-func TestDamagedCopyOfADeletedOutputIsRefusedAndReplaced(t *testing.T) {
-	f := newDeletedOutputFixture(t)
+func TestDeletedOutputThatARunHasReadNeedsNoUplinkOnAnyWorker(t *testing.T) {
+	f := newDeletedOutputFixture(t, format.V3)
 	f.requireConsumerSuccess("connected")
-	require.NoError(t, os.WriteFile(filepath.Join(f.cacheDirectory, f.outputHash), make([]byte, 2500000), 0o600))
+	f.prefix.isCutOff.Store(true)
+	f.stopWorker()
+	f.startNewWorker()
+	f.requireConsumerSuccess("cut")
+	f.prefix.isStalled.Store(true)
+	f.requireConsumerSuccess("stalled")
+	require.Equal(t, 6, f.countCopyEvents(f.copyStream), "the empty version 0 and one copy")
+
+	f.startJob("local", "true", setInputs("connected"))
+	require.Equal(t, api.RunSucceeded, f.awaitRun("local").State)
+	copies, err := f.store.ListStreams(f.ctx, api.ListStreamsRequest{Prefix: model.KindCopy.Stream("site", "")})
+	require.NoError(t, err)
+	require.Len(t, copies.Streams, 1, "an output above the floor is not copied")
+}
+
+func TestWrongCopyOfADeletedOutputIsRefusedAndReplaced(t *testing.T) {
+	f := newDeletedOutputFixture(t, format.V3)
+	f.requireConsumerSuccess("connected")
+	batch := model.NewBatch("site", "wrong")
+	batch.AddEvent(f.copyStream, api.AnyVersion, api.NewEvent{Type: model.TypeOutputChunk, Data: make([]byte, model.OutputChunkBytes), Binary: true})
+	_, err := f.store.Append(f.ctx, batch.Appends()...)
+	require.NoError(t, err)
 	f.prefix.isCutOff.Store(true)
 	f.startConsumer("refused")
 	require.Equal(t, model.ReasonInputsDeleted, f.awaitFirstOutcome("refused").Reason)
@@ -124,24 +142,20 @@ func TestDamagedCopyOfADeletedOutputIsRefusedAndReplaced(t *testing.T) {
 	f.requireConsumerSuccess("cut")
 }
 
-func TestUnusableOutputCacheFailsNoRun(t *testing.T) {
-	f := newDeletedOutputFixture(t)
-	require.NoError(t, os.WriteFile(f.cacheDirectory, nil, 0o600))
+func TestRefusedCopyOfADeletedOutputFailsNoRun(t *testing.T) {
+	f := newDeletedOutputFixture(t, format.V3)
+	f.store.Intercept(func(appends []api.StreamAppend, commit func() ([]api.AppendResult, error)) ([]api.AppendResult, error) {
+		if appends[len(appends)-1].Stream == f.copyStream {
+			return nil, api.Errorf(api.CodeDiskFull, "injected refusal")
+		}
+		return commit()
+	})
 	f.requireConsumerSuccess("connected")
+	require.Zero(t, f.countCopyEvents(f.copyStream))
 }
 
-func TestOutputCacheOmitsLocalOutputsAndEvictsTheLeastRecentlyUsed(t *testing.T) {
-	f := newDeletedOutputFixture(t)
-	require.NoError(t, os.Mkdir(f.cacheDirectory, 0o700))
-	unusedPath := filepath.Join(f.cacheDirectory, strings.Repeat("0", 64))
-	require.NoError(t, os.WriteFile(unusedPath, nil, 0o600))
-	require.NoError(t, os.Truncate(unusedPath, 127<<20))
-	require.NoError(t, os.Chtimes(unusedPath, time.Time{}, time.Now().Add(-time.Hour)))
+func TestDeletedOutputIsNotCopiedBeforeFormatVersion3(t *testing.T) {
+	f := newDeletedOutputFixture(t, format.V2)
 	f.requireConsumerSuccess("connected")
-	f.startJob("local", "true", setInputs("connected"))
-	require.Equal(t, api.RunSucceeded, f.awaitRun("local").State)
-	entries, err := os.ReadDir(f.cacheDirectory)
-	require.NoError(t, err)
-	require.Len(t, entries, 1)
-	require.Equal(t, f.outputHash, entries[0].Name())
+	require.Zero(t, f.countCopyEvents(f.copyStream))
 }

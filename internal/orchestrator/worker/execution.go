@@ -62,6 +62,7 @@ func (e *execution) executeRun(ctx context.Context, position api.Position) (err 
 	}
 	defer func() { _ = files.watchdog.runStep(e.reporting, files.remove) }() // The deletion continues after an error.
 	result := e.produceResult(ctx, files, first, position)
+	result.Message = redactText(result.Message, e.Secrets)
 	err = e.awaitLease(ctx, e.lease.IsStarted)
 	if err == nil {
 		err = e.reportResult(ctx, result)
@@ -160,7 +161,7 @@ func (e *execution) produceResult(runContext context.Context, files *workspace, 
 		outcome = model.NewRunFailure(model.ReasonInputsDeleted, "%v", err)
 	case err != nil:
 		outcome = model.NewRunFailure(model.ReasonLaunchFailed, "%v", err)
-		outcome.AbsentInputs = files.findAbsentInputs(ctx)
+		outcome.AbsentInputs, outcome.LostInputs = files.findAbsentInputs(ctx), e.listLostInputs(ctx, err)
 	case exit.LaunchError != "":
 		outcome = model.NewRunFailure(model.ReasonLaunchFailed, "%s", exit.LaunchError)
 	case isLeaseLapsed:
@@ -187,10 +188,10 @@ func (e *execution) prepareJob(ctx context.Context, files *workspace, position a
 	var stepErr error
 	reader := files.watchdog.wrapReader(e.newReader(readContext, position))
 	if err := files.watchdog.runStep(ctx, func() {
-		if stepErr = files.create(e.scratch, reader, &e.codeCache, &e.outputCache); stepErr == nil {
-			command, stepErr = e.buildCommand(files, e.findHTTPEndpoint(readContext))
-			// findHTTPEndpoint has also updated outputCache.firstLocalPosition.
-			e.outputCache.storeOutputs(files.copiedOutputs, files.watchdog)
+		status := e.refreshStatus(readContext)
+		inputs := e.newStoredInputs(readContext, reader, files.watchdog, status.deletedEnd)
+		if stepErr = files.create(e.scratch, inputs, &e.codeCache); stepErr == nil {
+			command, stepErr = e.buildCommand(files, e.refreshStatus(readContext).httpEndpoint)
 		}
 	}); err != nil {
 		return supervisor.Command{}, err
@@ -202,8 +203,11 @@ func (e *execution) prepareJob(ctx context.Context, files *workspace, position a
 func (e *execution) collectResult(ctx context.Context, files *workspace, status syscall.WaitStatus) jobResult {
 	ctx, cancel := mergeCancellation(ctx, e.storingResults)
 	defer cancel()
+	// The upload ends only after runStep has returned, so that a shutdown does not become the job's failure.
+	uploadContext, cancelUpload := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancelUpload()
 	var result jobResult
-	switch err := files.watchdog.runStep(ctx, func() { result = files.readResult(status) }); {
+	switch err := files.watchdog.runStep(ctx, func() { result = files.readResult(status, e.newChunkTransfer(uploadContext, files.watchdog)) }); {
 	case err == nil:
 		return result
 	case e.stopping.Err() != nil:
@@ -240,7 +244,7 @@ func (e *execution) runJob(ctx context.Context, command supervisor.Command) (exi
 
 func (e *execution) captureLogUntilExit() supervisor.Exit {
 	var capture sync.WaitGroup
-	capture.Go(func() { e.log.captureFile(e.job.Output) })
+	capture.Go(func() { e.log.captureFile(e.job.Output, e.Secrets) })
 	defer capture.Wait()
 	var flushDue <-chan time.Time
 	for {

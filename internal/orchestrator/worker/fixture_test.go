@@ -53,7 +53,8 @@ func (f *fixture) startTask(task func(context.Context) error) (cancel func(), wa
 func (f *fixture) startWorker(name string) (cancel func(), wait func() error) {
 	return f.startTask(func(ctx context.Context) error {
 		return worker.Run(ctx, worker.Config{
-			Store: f.store, Name: name, Slots: 2, Endpoint: "node:1", PassEnvironment: []string{"PASSED"},
+			Store: f.store, Name: name, Slots: 2, Endpoint: "node:1", InheritedVariables: []string{"PASSED"},
+			Secrets:       map[string]string{"DATABASE_PASSWORD": "hunter2"},
 			WorkDirectory: filepath.Join(f.directory, "work"), OutputDirectory: filepath.Join(f.directory, "outputs-"+name),
 		})
 	})

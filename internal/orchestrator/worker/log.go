@@ -30,11 +30,13 @@ type logBuffer struct {
 
 func newLogBuffer() *logBuffer { return &logBuffer{written: make(chan struct{}, 1)} }
 
-// captureFile reads source to its end and closes it.
-func (b *logBuffer) captureFile(source *os.File) {
+// captureFile stores source without the values of secrets, and closes it at its end.
+func (b *logBuffer) captureFile(source *os.File, secrets map[string]string) {
 	defer source.Close()
+	filter := &redactor{destination: b, secrets: secrets}
+	defer filter.flush()
 	// The wrapper hides WriteTo, which would allocate a larger buffer for each live run.
-	_, _ = io.CopyBuffer(b, struct{ io.Reader }{source}, make([]byte, logReadBytes))
+	_, _ = io.CopyBuffer(filter, struct{ io.Reader }{source}, make([]byte, logReadBytes))
 }
 
 func (b *logBuffer) Write(data []byte) (int, error) {

@@ -13,7 +13,7 @@ import (
 const (
 	// initialRenewalInterval applies until a node has answered. One of format version 1 never does.
 	initialRenewalInterval = time.Second
-	// statusTimeout bounds the delay of a run, and maxStatusAge the age of the status from which its HTTP endpoint is taken.
+	// statusTimeout bounds the delay of a run, and maxStatusAge the age of the status with which it starts.
 	statusTimeout = time.Second
 	maxStatusAge  = time.Second
 )
@@ -31,31 +31,32 @@ func (w *worker) renewRegistration(ctx context.Context) {
 	}
 }
 
-// httpEndpoint is the URL of a node that was serving at readAt.
-type httpEndpoint struct {
-	url    string
-	readAt time.Time
+// nodeStatus describes a node that was serving at readAt.
+type nodeStatus struct {
+	// httpEndpoint is the REALMLOG_HTTP_ENDPOINT of jobs, and deletedEnd the result of findDeletedEnd.
+	httpEndpoint string
+	deletedEnd   api.Position
+	readAt       time.Time
 }
 
-// findHTTPEndpoint returns the REALMLOG_HTTP_ENDPOINT of a job. During an outage that is the last known one.
-func (w *worker) findHTTPEndpoint(ctx context.Context) string {
-	if time.Since(w.httpEndpoint.Load().readAt) > maxStatusAge {
+// refreshStatus returns a recent status, or during an outage the last known one.
+func (w *worker) refreshStatus(ctx context.Context) *nodeStatus {
+	if time.Since(w.status.Load().readAt) > maxStatusAge {
 		ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 		defer cancel()
-		if status, err := w.Store.Status(ctx); err == nil {
-			w.setHTTPEndpoint(status)
-			w.outputCache.setFirstLocalPosition(status)
+		if status, err := api.ReadStatus(ctx, w.Store, api.StatusRequest{Brief: true}); err == nil {
+			w.setStatus(status)
 		}
 	}
-	return w.httpEndpoint.Load().url
+	return w.status.Load()
 }
 
-// setHTTPEndpoint selects the node that has answered with status.
-func (w *worker) setHTTPEndpoint(status api.Status) {
-	endpoint := &httpEndpoint{url: w.HTTPEndpoint, readAt: time.Now()}
+// setStatus selects the node that has answered with status.
+func (w *worker) setStatus(status api.Status) {
+	node := &nodeStatus{httpEndpoint: w.HTTPEndpoint, deletedEnd: findDeletedEnd(status), readAt: time.Now()}
 	index := slices.IndexFunc(status.Members, func(member api.Member) bool { return member.Name == status.Node && member.HTTPAddress != "" })
-	if index >= 0 && endpoint.url == "" {
-		endpoint.url = cmp.Or(w.HTTPScheme, "http") + "://" + status.Members[index].HTTPAddress
+	if index >= 0 && node.httpEndpoint == "" {
+		node.httpEndpoint = cmp.Or(w.HTTPScheme, "http") + "://" + status.Members[index].HTTPAddress
 	}
-	w.httpEndpoint.Store(endpoint)
+	w.status.Store(node)
 }

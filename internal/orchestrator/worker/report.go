@@ -8,9 +8,6 @@ import (
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
 
-// outputChunkBytes keeps the append of one chunk from delaying other appends for long.
-const outputChunkBytes = 512 << 10
-
 // jobResult is what the worker has to report.
 type jobResult struct {
 	model.RunOutcome
@@ -48,9 +45,9 @@ func (e *execution) appendLog(data []byte) {
 func (e *execution) storeLeadingChunks(ctx context.Context, result *jobResult) error {
 	ctx, cancel := mergeCancellation(ctx, e.storingResults)
 	defer cancel()
-	for ; len(result.outputData) > outputChunkBytes; result.outputData = result.outputData[outputChunkBytes:] {
+	for ; len(result.outputData) > model.OutputChunkBytes; result.outputData = result.outputData[model.OutputChunkBytes:] {
 		batch := model.NewBatch(e.realm, model.GenerateNonce())
-		e.addOutputChunk(batch, result.outputData[:outputChunkBytes], result.storedChunkCount)
+		e.addOutputChunk(batch, result.outputData[:model.OutputChunkBytes], result.storedChunkCount)
 		if _, err := e.appendBatch(ctx, batch); err != nil {
 			return err
 		}

@@ -30,7 +30,7 @@ type resultFile struct {
 }
 
 // readResult interprets the files of a job that exited by itself.
-func (w *workspace) readResult(status syscall.WaitStatus) (result jobResult) {
+func (w *workspace) readResult(status syscall.WaitStatus, chunks chunkTransfer) (result jobResult) {
 	var declared resultFile
 	err := readOptionalFile(w.resolvePath(resultFileName), declared.decode)
 	if err == nil {
@@ -48,7 +48,7 @@ func (w *workspace) readResult(status syscall.WaitStatus) (result jobResult) {
 		result.RunOutcome = model.NewRunFailure(model.ReasonInvalidResult, "REALMLOG_RESULT: %v", err)
 	default:
 		result.State, result.Output = api.RunSucceeded, declared.Output
-		if err := w.readOutput(&result); err != nil {
+		if err := w.readOutput(&result, chunks); err != nil {
 			return jobResult{RunOutcome: model.NewRunFailure(model.ReasonInvalidResult, "REALMLOG_OUTPUT: %v", err)}
 		}
 		// The check comes last, so that an absent file is known to be one that the job has not written.
@@ -59,13 +59,21 @@ func (w *workspace) readResult(status syscall.WaitStatus) (result jobResult) {
 	return result
 }
 
-func (w *workspace) readOutput(result *jobResult) error {
+func (w *workspace) readOutput(result *jobResult, chunks chunkTransfer) error {
+	if info, err := os.Stat(w.resolvePath(outputFileName)); err == nil && info.IsDir() && result.Output == nil {
+		if result.Output, err = chunks.uploadDirectory(w.resolvePath(outputFileName)); errors.Is(err, errNoChunkStore) {
+			return fmt.Errorf("it must be a regular file, because %w", err)
+		}
+		return err
+	}
 	return readOptionalFile(w.resolvePath(outputFileName), func(file io.Reader, sizeBytes int64) (err error) {
 		switch {
 		case result.Output != nil:
 			return errors.New("the job wrote this file and also declared an output in REALMLOG_RESULT")
 		case sizeBytes > api.MaxOutputBytes:
-			result.Output, err = w.retainOutput(file)
+			if result.Output, err = chunks.uploadFile(file); errors.Is(err, errNoChunkStore) {
+				result.Output, err = w.retainOutput(file)
+			}
 			return err
 		}
 		digest := model.NewOutputDigest()
@@ -114,8 +122,8 @@ func (r *resultFile) decode(file io.Reader, sizeBytes int64) error {
 }
 
 func (r *resultFile) validateMissing(provided []model.Input) error {
-	if len(r.Missing) > api.MaxRunInputs {
-		return fmt.Errorf("missing names %d partitions; the limit is %d", len(r.Missing), api.MaxRunInputs)
+	if len(r.Missing) > api.MaxDiscoveredInputs {
+		return fmt.Errorf("missing names %d partitions; the limit is %d", len(r.Missing), api.MaxDiscoveredInputs)
 	}
 	hasNewInput := len(r.Missing) == 0
 	for _, name := range r.Missing {
@@ -137,6 +145,9 @@ func (r *resultFile) validateOutput() error {
 	location, err := url.Parse(r.Output.URI)
 	if err != nil || !location.IsAbs() || len(r.Output.URI) > model.MaxMessageBytes || !sha256Syntax.MatchString(r.Output.SHA256) || r.Output.SizeBytes < 0 {
 		return errors.New("output needs an absolute uri, a sha256 of 64 lower-case hexadecimal digits, and size_bytes")
+	}
+	if r.Output.IsChunked() {
+		return errors.New("the uri of output names the chunks of another run, which are deleted when that is replaced")
 	}
 	if _, hasPassword := location.User.Password(); hasPassword {
 		return errors.New("the uri of output has a password, and would be stored in readable events")

@@ -66,12 +66,21 @@ func (d *fileWatchdog) Write(data []byte) (int, error) {
 
 // wrapReader returns a reader whose wait for the store is no stall.
 func (d *fileWatchdog) wrapReader(reader model.Reader) model.Reader {
-	return func(request api.ReadStreamRequest) (api.StreamPage, error) {
-		if d.isAbandoned.Load() {
-			return api.StreamPage{}, errStepAbandoned
-		}
-		d.stallTimer.Stop()
-		defer d.recordProgress()
-		return reader(request)
+	return func(request api.ReadStreamRequest) (page api.StreamPage, err error) {
+		err = d.callStore(func() (err error) {
+			page, err = reader(request)
+			return err
+		})
+		return page, err
 	}
+}
+
+// callStore does not count the duration of call as a stall.
+func (d *fileWatchdog) callStore(call func() error) error {
+	if d.isAbandoned.Load() {
+		return errStepAbandoned
+	}
+	d.stallTimer.Stop()
+	defer d.recordProgress()
+	return call()
 }

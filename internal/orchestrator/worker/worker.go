@@ -34,9 +34,13 @@ const (
 
 // Config configures a worker.
 type Config struct {
-	Store api.Store
+	// OnStart, unless it is nil, receives the first status of the realm.
+	OnStart func(api.Status)
+	Store   api.Store
 	// Builds receives the renewals of the registration. If it is nil, the loss of an idle worker goes unnoticed.
 	Builds api.Builds
+	// Chunks stores directories, and files above api.MaxOutputBytes, from format version 3.
+	Chunks api.OutputChunks
 	// Name is unique in the realm. A later process with the same name replaces this one.
 	// Empty selects a name that is derived from the host name, and changes if another process takes it.
 	Name   string
@@ -46,13 +50,15 @@ type Config struct {
 	Endpoint string
 	// HTTPEndpoint is their REALMLOG_HTTP_ENDPOINT. The default is a serving node's address with HTTPScheme.
 	HTTPEndpoint, HTTPScheme string
-	// PassEnvironment names variables that jobs inherit, beyond those that only describe the system.
-	PassEnvironment []string
+	// InheritedVariables names variables that every job inherits, beyond those that only describe the system.
+	InheritedVariables []string
+	// Secrets has, by variable name, the values that only the jobs that name them get. They are redacted in every log.
+	Secrets map[string]string
 	// WorkDirectory holds the files of live runs; the default is os.TempDir.
 	WorkDirectory string
-	// OutputDirectory keeps the outputs above api.MaxOutputBytes, by hash.
+	// OutputDirectory has, by hash, the outputs above api.MaxOutputBytes that were written without Chunks.
 	OutputDirectory string
-	// StateDirectory, unless empty, keeps a derived name, the code of jobs and the outputCache across restarts.
+	// StateDirectory, unless empty, keeps a derived name and the code of jobs across restarts.
 	StateDirectory string
 }
 
@@ -70,8 +76,7 @@ type worker struct {
 	scratch        *supervisor.Scratch
 	supervisor     *supervisor.Supervisor
 	codeCache      jobcode.Cache
-	outputCache    outputCache
-	httpEndpoint   atomic.Pointer[httpEndpoint]
+	status         atomic.Pointer[nodeStatus]
 	// slots keeps a new job from overlapping a canceled one that is still being killed.
 	slots *semaphore.Weighted
 	// stopping is done once jobs are to be killed, storingResults shutdownResultTimeout later, and reporting shutdownTimeout later.
@@ -104,7 +109,6 @@ func Run(ctx context.Context, config Config) error {
 	defer w.scratch.Unlock()
 	defer w.supervisor.Close()
 	w.codeCache.Directory = filepath.Join(cmp.Or(w.StateDirectory, w.scratch.Path), "realmlog-code-cache")
-	w.outputCache.directory = filepath.Join(cmp.Or(w.StateDirectory, w.scratch.Path), "realmlog-output-cache")
 	stopping, stop := context.WithCancelCause(ctx)
 	reporting, stopReporting := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopReporting()
@@ -151,13 +155,15 @@ func (w *worker) startSupervisor() error {
 }
 
 func (w *worker) serveAssignments(ctx context.Context) error {
-	status, err := retryCall(ctx, func() (api.Status, error) { return w.Store.Status(ctx) })
+	status, err := retryCall(ctx, func() (api.Status, error) { return api.ReadStatus(ctx, w.Store, api.StatusRequest{Brief: true}) })
 	if err != nil {
 		return err
 	}
 	w.realm = status.Realm
-	w.setHTTPEndpoint(status)
-	w.outputCache.setFirstLocalPosition(status)
+	if w.OnStart != nil {
+		w.OnStart(status)
+	}
+	w.setStatus(status)
 	if w.Builds != nil {
 		w.renewals.Go(func() { w.renewRegistration(ctx) })
 	}

@@ -45,11 +45,9 @@ type workspace struct {
 	watchdog                   *fileWatchdog
 	// directoryFile keeps the inode number of directory from being reused.
 	directoryFile *os.File
-	// copiedOutputs has the inputs of the run's own realm that the store has supplied.
-	copiedOutputs []copiedOutput
 }
 
-func (w *workspace) create(scratch *supervisor.Scratch, reader model.Reader, cache *jobcode.Cache, outputs *outputCache) (err error) {
+func (w *workspace) create(scratch *supervisor.Scratch, inputs *storedInputs, cache *jobcode.Cache) (err error) {
 	// A cleaner of temporary files may have deleted scratch and its lock while the worker was idle.
 	if err := scratch.Lock(); err != nil {
 		return err
@@ -63,10 +61,10 @@ func (w *workspace) create(scratch *supervisor.Scratch, reader model.Reader, cac
 	if err := os.Mkdir(w.resolvePath(temporaryDirectoryName), 0o700); err != nil {
 		return err
 	}
-	if err := w.writeInputs(reader, outputs); err != nil {
+	if err := w.writeInputs(inputs); err != nil {
 		return err
 	}
-	return w.writeCode(reader, cache)
+	return w.writeCode(inputs.reader, cache)
 }
 
 // checkDirectory returns an error unless the run's directory is still the one that create made.
@@ -100,14 +98,14 @@ func (w *workspace) writeCode(reader model.Reader, cache *jobcode.Cache) error {
 	return nil
 }
 
-func (w *workspace) writeInputs(reader model.Reader, outputs *outputCache) error {
+func (w *workspace) writeInputs(inputs *storedInputs) error {
 	if err := os.Mkdir(w.resolvePath(inputDirectoryName), 0o700); err != nil || !w.hasManifest() {
 		return err
 	}
 	directories := listInputDirectories(w.scheduled.Inputs)
 	for _, input := range w.scheduled.Inputs {
 		w.watchdog.recordProgress()
-		if err := w.writeInput(reader, outputs, input, directories[input.Partition]); err != nil {
+		if err := w.writeInput(inputs, input, directories[input.Partition]); err != nil {
 			return fmt.Errorf("input %s: %w", input.Partition, err)
 		}
 	}
@@ -130,7 +128,7 @@ func writeJSONList[T any](path string, items []T) error {
 
 // hasInputFile is false for an input that its job stored elsewhere: the manifest has its URI.
 func hasInputFile(input model.Input) bool {
-	return input.Output == nil || input.Output.URI == "" || isRetainedOutput(input.Output)
+	return input.Output == nil || input.Output.URI == "" || isRetainedOutput(input.Output) || input.Output.IsChunked()
 }
 
 // listInputDirectories returns the set of the directories above the files of inputs.
@@ -145,7 +143,7 @@ func listInputDirectories(inputs []model.Input) map[string]bool {
 }
 
 // writeInput creates an empty file for an input without an output.
-func (w *workspace) writeInput(reader model.Reader, outputs *outputCache, input model.Input, isDirectory bool) (err error) {
+func (w *workspace) writeInput(inputs *storedInputs, input model.Input, isDirectory bool) (err error) {
 	if !hasInputFile(input) {
 		return nil
 	}
@@ -159,6 +157,9 @@ func (w *workspace) writeInput(reader model.Reader, outputs *outputCache, input 
 	if err := os.MkdirAll(filepath.Dir(destination), 0o700); err != nil {
 		return err
 	}
+	if input.Output.IsChunked() {
+		return inputs.chunks.downloadInput(destination, input)
+	}
 	file, err := os.Create(destination)
 	if err != nil {
 		return err
@@ -166,34 +167,13 @@ func (w *workspace) writeInput(reader model.Reader, outputs *outputCache, input 
 	if isRetainedOutput(input.Output) {
 		err = w.copyRetainedOutput(file, input)
 	} else if input.Output != nil {
-		err = w.copyStoredOutput(reader, outputs, file, input)
+		err = inputs.writeOutput(file, input)
 	}
 	return errors.Join(err, file.Close())
 }
 
-// copyStoredOutput copies an output that is stored as events. It tries cache first, because a read through a stalled uplink is retried without a limit.
-func (w *workspace) copyStoredOutput(reader model.Reader, cache *outputCache, destination *os.File, input model.Input) error {
-	if partition.Realm(input.Partition) != partition.Realm(w.scheduled.Partition) {
-		return reader.CopyOutput(destination, input.Instance, *input.Output)
-	}
-	if data, found := cache.readOutput(*input.Output); found {
-		_, err := destination.Write(data)
-		return err
-	}
-	copied := copiedOutput{path: destination.Name(), output: *input.Output}
-	err := model.Reader(func(request api.ReadStreamRequest) (api.StreamPage, error) {
-		page, err := reader(request)
-		if len(page.Events) > 0 && copied.position == 0 {
-			copied.position = page.Events[0].Position
-		}
-		return page, err
-	}).CopyOutput(destination, input.Instance, copied.output)
-	w.copiedOutputs = append(w.copiedOutputs, copied)
-	return err
-}
-
 func isRetainedOutput(output *api.Output) bool {
-	return output != nil && path.Base(output.URI) == retainedFilePrefix+output.SHA256
+	return output != nil && path.Base(output.URI) == retainedFilePrefix+output.SHA256 && !output.IsChunked()
 }
 
 func (w *workspace) copyRetainedOutput(destination io.Writer, input model.Input) error {

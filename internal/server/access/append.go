@@ -17,6 +17,7 @@ var workerEventTypes = map[model.Kind][]string{
 	model.KindRun:       {model.TypeRunStarted, model.TypeRunHeartbeat, model.TypeRunSucceeded, model.TypeRunFailed, model.TypeRunCanceled},
 	model.KindPartition: {model.TypePartitionBuilt, model.TypePartitionFailed, model.TypePartitionReleased},
 	model.KindOutput:    {model.TypeOutputChunk},
+	model.KindCopy:      {model.TypeOutputChunk},
 	model.KindLog:       {model.TypeLogChunk},
 	model.KindConsumer:  {model.TypeInstanceConsumed},
 }
@@ -29,35 +30,37 @@ func isBuildStream(stream string) bool {
 	return strings.HasPrefix(stream[len(realm):], buildInfix)
 }
 
+// HasAdministrativeEvent reports whether part has a build event of a type that no worker appends.
+func HasAdministrativeEvent(part *api.StreamAppend) bool {
+	if !isBuildStream(part.Stream) {
+		return false
+	}
+	kind, _ := model.SplitStream(part.Stream)
+	return slices.ContainsFunc(part.Events, func(added api.NewEvent) bool { return !slices.Contains(workerEventTypes[kind], added.Type) })
+}
+
 func (b backend) Append(ctx context.Context, appends ...api.StreamAppend) ([]api.AppendResult, error) {
 	principal := auth.PrincipalFrom(ctx)
 	if err := b.admitAppend(ctx, principal, appends); err != nil {
 		return nil, err
 	}
 	results, err := b.inner.Append(ctx, appends...)
-	return results, b.redactConflict(principal, err, isVersionProbe(appends))
+	return results, redactConflict(principal, err)
 }
 
 func (b backend) AppendAsync(ctx context.Context, requests []event.AppendRequest, done event.OutcomeHandler) {
 	principal := auth.PrincipalFrom(ctx)
 	requests = event.FilterRequests(requests, done, func(appends []api.StreamAppend) error { return b.admitAppend(ctx, principal, appends) })
-	var probeTags []uint64
-	for index := range requests {
-		if isVersionProbe(requests[index].Appends) {
-			probeTags = append(probeTags, requests[index].Tag)
-		}
-	}
 	b.inner.AppendAsync(ctx, requests, func(tag uint64, results []api.AppendResult, err error) {
-		done(tag, results, b.redactConflict(principal, err, slices.Contains(probeTags, tag)))
+		done(tag, results, redactConflict(principal, err))
 	})
 }
 
-// admitAppend authorizes appends, resolves their version handles, and records principal in the worker registrations among them.
+// admitAppend authorizes appends, and records principal in the worker registrations among them.
 func (b backend) admitAppend(ctx context.Context, principal *auth.Principal, appends []api.StreamAppend) error {
 	if err := authorizeAppend(principal, appends); err != nil {
 		return err
 	}
-	b.handles.resolveHandles(appends)
 	if !slices.ContainsFunc(appends, func(part api.StreamAppend) bool { return isBuildStream(part.Stream) }) {
 		return nil
 	}
@@ -93,7 +96,7 @@ func selectWriteRole(part api.StreamAppend) auth.Role {
 	}
 	kind, _ := model.SplitStream(part.Stream)
 	for _, added := range part.Events {
-		// Metadata can name the user of a registration, and suspends the builds of a node of format version 1.
+		// Metadata can name the user of a registration.
 		if !slices.Contains(workerEventTypes[kind], added.Type) || added.Seal && kind != model.KindRun || len(added.Metadata) > 0 {
 			return auth.RoleAdmin
 		}
@@ -102,8 +105,7 @@ func selectWriteRole(part api.StreamAppend) auth.Role {
 }
 
 // redactConflict removes what err says about the stored events of a stream that principal cannot read.
-// With isProbe, it replaces the current version by a handle.
-func (b backend) redactConflict(principal *auth.Principal, err error, isProbe bool) error {
+func redactConflict(principal *auth.Principal, err error) error {
 	if err == nil {
 		return nil
 	}
@@ -113,8 +115,5 @@ func (b backend) redactConflict(principal *auth.Principal, err error, isProbe bo
 	}
 	redacted := api.Errorf(conflict.Code, "the append conflicts with stream %q; user %q needs a read grant for the details", conflict.Stream, principal.Name)
 	redacted.Stream = conflict.Stream
-	if isProbe && conflict.Code == api.CodeWrongExpectedVersion && conflict.CurrentVersion != nil {
-		redacted.CurrentVersion = new(b.handles.issueHandle(conflict.Stream, *conflict.CurrentVersion))
-	}
 	return redacted
 }

@@ -16,17 +16,20 @@ import (
 type backend struct {
 	inner   service.Backend
 	ownRuns *ownRunCache
-	handles *versionHandles
 }
 
 // NewBackend returns inner limited to the grants of the principal in each call's context.
 func NewBackend(inner service.Backend) service.Backend {
-	return backend{inner, newOwnRunCache(), new(versionHandles)}
+	return backend{inner, newOwnRunCache()}
 }
 
 // Status needs no grant, because every client discovers the nodes with it.
 func (b backend) Status(ctx context.Context) (api.Status, error) {
-	status, err := b.inner.Status(ctx)
+	return b.ReadStatus(ctx, api.StatusRequest{})
+}
+
+func (b backend) ReadStatus(ctx context.Context, request api.StatusRequest) (api.Status, error) {
+	status, err := b.inner.ReadStatus(ctx, request)
 	if principal := auth.PrincipalFrom(ctx); principal != nil {
 		status.User = principal.Name
 		if !principal.Allows(auth.RoleRead, "") {
@@ -42,6 +45,10 @@ func (b backend) BriefStatus(ctx context.Context) (api.Status, error) {
 
 func (b backend) Init(ctx context.Context) error {
 	return runAsAdmin(ctx, func() error { return b.inner.Init(ctx) })
+}
+
+func (b backend) Adopt(ctx context.Context) error {
+	return runAsAdmin(ctx, func() error { return b.inner.Adopt(ctx) })
 }
 
 func (b backend) AddMember(ctx context.Context, member api.Member) error {

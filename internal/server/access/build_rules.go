@@ -15,7 +15,15 @@ import (
 // requireBuildRead requires the read role for all build streams of the realm
 // that starts name, because one answer joins the streams of many kinds.
 func requireBuildRead(ctx context.Context, name string) error {
-	return requireGrant(ctx, auth.RoleRead, model.StreamPrefix(partition.Realm(name)))
+	return requireGrant(ctx, auth.RoleRead, widenToPattern(model.StreamPrefix(partition.Realm(name))))
+}
+
+// widenToPattern returns prefix, or if that starts with a realm pattern, a prefix of every realm that the pattern can match.
+func widenToPattern(prefix string) string {
+	if literal, isPattern := api.SplitRealmPattern(prefix); isPattern {
+		return literal
+	}
+	return prefix
 }
 
 // splitReference returns the parts of ID or REALM/ID.
@@ -51,11 +59,20 @@ func (b builds) requireItemAdmin(ctx context.Context, kind model.Kind, reference
 	return requireGrant(ctx, auth.RoleAdmin, kind.Stream(b.splitReference(reference)))
 }
 
+// requireCommand authorizes the change of a run or worker. Another realm acts on it because it trusts the local one, so that needs grants in both.
+func (b builds) requireCommand(ctx context.Context, kind model.Kind, reference string) error {
+	err := b.requireItemAdmin(ctx, kind, reference)
+	if owner, _ := b.splitReference(reference); owner != b.realm {
+		err = cmp.Or(err, requireGrant(ctx, auth.RoleAdmin, model.KindCommand.Stream(b.realm, owner+"/")))
+	}
+	return err
+}
+
 // requireRequest authorizes a want, backfill or taint in both realms that
 // record it: the local one, and the owner of partitions.
 func (b builds) requireRequest(ctx context.Context, role auth.Role, kind model.Kind, partitions string) (err error) {
 	for _, realm := range []string{b.realm, partition.Realm(partitions)} {
-		err = cmp.Or(err, requireGrant(ctx, role, kind.Stream(realm, "")), requireBuildRead(ctx, realm))
+		err = cmp.Or(err, requireGrant(ctx, role, widenToPattern(kind.Stream(realm, ""))), requireBuildRead(ctx, realm))
 	}
 	return err
 }

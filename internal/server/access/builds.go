@@ -107,7 +107,7 @@ func (b builds) GetRunLogs(ctx context.Context, request api.RunLogsRequest) (api
 }
 
 func (b builds) CancelRun(ctx context.Context, request api.CancelRequest) (api.Run, error) {
-	return callUnlessDenied(ctx, b.inner.CancelRun, request, b.requireItemAdmin(ctx, model.KindRun, request.ID))
+	return callUnlessDenied(ctx, b.inner.CancelRun, request, b.requireCommand(ctx, model.KindRun, orchestrator.QualifyRunID(request.ID)))
 }
 
 func (b builds) ListRuns(ctx context.Context, request api.BuildListRequest) (api.RunList, error) {
@@ -134,7 +134,7 @@ func (b builds) ListWorkers(ctx context.Context, request api.BuildListRequest) (
 }
 
 func (b builds) DrainWorker(ctx context.Context, request api.DrainWorkerRequest) (api.Worker, error) {
-	return callUnlessDenied(ctx, b.inner.DrainWorker, request, b.requireItemAdmin(ctx, model.KindWorker, request.Name))
+	return callUnlessDenied(ctx, b.inner.DrainWorker, request, b.requireCommand(ctx, model.KindWorker, request.Name))
 }
 
 func (b builds) RebuildJob(ctx context.Context, request api.JobRequest) (api.JobInfo, error) {
@@ -143,4 +143,19 @@ func (b builds) RebuildJob(ctx context.Context, request api.JobRequest) (api.Job
 
 func (b builds) RenewWorker(ctx context.Context, request api.RenewWorkerRequest) (api.WorkerRenewal, error) {
 	return callUnlessDenied(ctx, b.inner.RenewWorker, request, requireGrant(ctx, auth.RoleWorker, model.KindWorker.Stream(b.realm, request.Name)))
+}
+
+func (b builds) RollBackJob(ctx context.Context, request api.RollBackJobRequest) (api.JobInfo, error) {
+	return callUnlessDenied(ctx, b.inner.RollBackJob, request, b.requireItemAdmin(ctx, model.KindJob, ""))
+}
+
+func (b builds) GetOperation(ctx context.Context, request api.GetOperationRequest) (api.Operation, error) {
+	operation, err := callUnlessDenied(ctx, b.inner.GetOperation, request, b.requireItemRead(ctx, request.ID))
+	return checkOwnerRead(ctx, operation, operation.Partition, err)
+}
+
+func (b builds) ListOperations(ctx context.Context, request api.BuildListRequest) (api.OperationList, error) {
+	list, err := callUnlessDenied(ctx, b.inner.ListOperations, request, requireBuildRead(ctx, b.realm))
+	list.Operations = omitUnreadable(ctx, list.Operations, func(operation api.Operation) string { return operation.Partition })
+	return list, err
 }

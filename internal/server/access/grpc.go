@@ -16,7 +16,7 @@ import (
 )
 
 // NewServerOptions returns the options with which a gRPC server uses TLS and
-// authenticates the calls of all its services, except the unary publicMethods.
+// authenticates the calls of all its services. The unary publicMethods also serve anonymous clients.
 // Without TLS there are none.
 func NewServerOptions(authority *auth.Authority, publicMethods ...string) []grpc.ServerOption {
 	tlsConfig := authority.ClientPortTLS()
@@ -52,15 +52,15 @@ func (i interceptor) authenticateCall(ctx context.Context) (context.Context, fun
 }
 
 func (i interceptor) interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
-	if slices.Contains(i.publicMethods, info.FullMethod) {
-		return handle(ctx, request)
+	authenticated, release, err := i.authenticateCall(ctx)
+	if err != nil && slices.Contains(i.publicMethods, info.FullMethod) {
+		return handle(auth.WithoutCredentials(ctx), request)
 	}
-	ctx, release, err := i.authenticateCall(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
-	return handle(ctx, request)
+	return handle(authenticated, request)
 }
 
 func (i interceptor) interceptStream(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {

@@ -45,6 +45,22 @@ func (m maintenance) ResolveFork(ctx context.Context, request api.ResolveForkReq
 	return callUnlessDenied(ctx, m.inner.ResolveFork, request, requireAdmin(ctx))
 }
 
+func (m maintenance) AcceptBareVersions(ctx context.Context, request api.AcceptBareVersionsRequest) (api.BareVersionAcceptance, error) {
+	return callUnlessDenied(ctx, m.inner.AcceptBareVersions, request, requireAdmin(ctx))
+}
+
+func (m maintenance) Promote(ctx context.Context, request api.PromoteRequest) (api.Promotion, error) {
+	return callUnlessDenied(ctx, m.inner.Promote, request, requireAdmin(ctx))
+}
+
+func (m maintenance) Recover(ctx context.Context, request api.RecoverRequest) (api.Recovery, error) {
+	return callUnlessDenied(ctx, m.inner.Recover, request, requireAdmin(ctx))
+}
+
 func (m maintenance) RetireRealm(ctx context.Context, request api.RetireRequest) (api.Retirement, error) {
 	return callUnlessDenied(ctx, m.inner.RetireRealm, request, requireAdmin(ctx))
+}
+
+func (m maintenance) RepairArchive(ctx context.Context, request api.RepairArchiveRequest) (api.ArchiveRepair, error) {
+	return callUnlessDenied(ctx, m.inner.RepairArchive, request, requireAdmin(ctx))
 }

@@ -14,11 +14,15 @@ func (b backend) ReadStream(ctx context.Context, request api.ReadStreamRequest) 
 	return callUnlessDenied(ctx, b.inner.ReadStream, request, requireGrant(ctx, auth.RoleRead, request.Stream))
 }
 
-// ReadEvents omits the events that the principal cannot read. Cursors are the same for every principal.
+// ReadEvents omits the events that the principal cannot read, unless the filter is strict. Cursors are the same for every principal.
 func (b backend) ReadEvents(ctx context.Context, request api.ReadEventsRequest) (api.EventPage, error) {
 	principal := auth.PrincipalFrom(ctx)
 	if principal.Allows(auth.RoleRead, "") {
 		return b.inner.ReadEvents(ctx, request)
+	}
+	request.Filter.Grants = principal.ListPrefixes(auth.RoleRead, "")
+	if request.Filter.Strict {
+		return b.readStrictPage(ctx, principal, request)
 	}
 	requestedPrefix := request.Filter.StreamPrefix
 	if err := narrowReplay(principal, request.Realm, &request.Filter); err != nil {
@@ -31,21 +35,15 @@ func (b backend) ReadEvents(ctx context.Context, request api.ReadEventsRequest) 
 		request.Filter.StreamPrefix = max(realm+"/", requestedPrefix)
 		page, err = b.inner.ReadEvents(ctx, request)
 	}
-	page.Events = slices.DeleteFunc(slices.Clone(page.Events), func(event api.Event) bool {
-		// The events in the archive of a fork have the name of their origin, and its grants that of the archive.
-		if realm, name := api.SplitStream(event.Stream); request.Realm != "" && realm != request.Realm {
-			return !principal.Allows(auth.RoleRead, request.Realm+"/"+name)
-		}
-		return !principal.Allows(auth.RoleRead, event.Stream)
-	})
+	page.Events = slices.DeleteFunc(slices.Clone(page.Events), func(event api.Event) bool { return !canReadEvent(principal, request.Realm, &event) })
 	return page, err
 }
 
 // narrowReplay returns an error unless principal can read some of the replay of realm with filter, and all of its RequiredPrefixes.
 // It narrows filter to the grants as far as one prefix can, which lets the store skip unrelated history.
 func narrowReplay(principal *auth.Principal, realm string, filter *api.Filter) error {
-	for _, required := range filter.RequiredPrefixes {
-		if err := principal.Require(auth.RoleRead, required); err != nil {
+	if !filter.Strict {
+		if err := requirePrefixes(principal, filter.RequiredPrefixes); err != nil {
 			return err
 		}
 	}
@@ -59,6 +57,15 @@ func narrowReplay(principal *auth.Principal, realm string, filter *api.Filter) e
 	}
 	if common := service.FindCommonPrefix(prefixes[0], prefixes[len(prefixes)-1]); strings.HasPrefix(common, filter.StreamPrefix) {
 		filter.StreamPrefix = common
+	}
+	return nil
+}
+
+func requirePrefixes(principal *auth.Principal, prefixes []string) error {
+	for _, required := range prefixes {
+		if err := principal.Require(auth.RoleRead, required); err != nil {
+			return err
+		}
 	}
 	return nil
 }

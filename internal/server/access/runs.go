@@ -3,6 +3,7 @@ package access
 import (
 	"context"
 	"slices"
+	"strings"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -52,6 +53,10 @@ func (b backend) authorizeRunEvents(ctx context.Context, principal *auth.Princip
 		switch kind, name := model.SplitStream(part.Stream); kind {
 		case model.KindPartition, model.KindConsumer:
 			resultStreams = append(resultStreams, part.Stream)
+		case model.KindCopy:
+			if err := b.authorizeCopy(ctx, principal, appends, part.Stream); err != nil {
+				return err
+			}
 		case model.KindRun, model.KindLog, model.KindOutput:
 			// authorizeAppend lets the worker role seal only the stream of a run.
 			runStream, endsRun := model.KindRun.Stream(realm, name), part.Events[len(part.Events)-1].Seal
@@ -74,6 +79,18 @@ func (b backend) authorizeRunEvents(ctx context.Context, principal *auth.Princip
 		}
 	}
 	return nil
+}
+
+// authorizeCopy requires appends to start with the stream of a run of principal that has the output in stream as an input.
+func (b backend) authorizeCopy(ctx context.Context, principal *auth.Principal, appends []api.StreamAppend, stream string) error {
+	realm, _ := api.SplitStream(stream)
+	if strings.HasPrefix(appends[0].Stream, model.KindRun.Stream(realm, "")) {
+		run, err := b.readOwnRun(ctx, principal, appends[0].Stream)
+		if err != nil || slices.ContainsFunc(run.Inputs, func(input model.Input) bool { return model.NameCopyStream(realm, input) == stream }) {
+			return err
+		}
+	}
+	return api.Errorf(api.CodePermissionDenied, "user %q may append to %.300q only after a condition on its own run that reads that output", principal.Name, stream)
 }
 
 func listResultStreams(realm string, run model.RunScheduled) []string {

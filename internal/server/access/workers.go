@@ -43,6 +43,7 @@ func limitExpectedVersion(part *api.StreamAppend, checked api.Version) error {
 	switch expected := part.ExpectedVersion; {
 	case expected == api.AnyVersion || expected == api.StreamExists && checked != api.NoStream:
 		part.ExpectedVersion = checked
+		part.ExpectedHistory = api.CurrentHistory
 	case expected == api.StreamExists || expected > checked:
 		conflict := api.Errorf(api.CodeWrongExpectedVersion, "stream %q has version %v, expected %v", part.Stream, checked, expected)
 		conflict.Stream, conflict.CurrentVersion = part.Stream, &checked

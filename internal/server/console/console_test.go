@@ -17,8 +17,10 @@ import (
 	"github.com/kolvana/realmlog/internal/server/httpapi"
 )
 
+var testTime = time.Date(2030, 6, 1, 12, 0, 0, 0, time.UTC)
+
 func TestAssetsAreServedWithTheirTypesAndThePolicy(t *testing.T) {
-	handler := httpapi.NewHandler(httpapi.Config{Routes: ListRoutes(nil, nil)})
+	handler := httpapi.NewHandler(httpapi.Config{Routes: ListRoutes(Config{})})
 	for path, contentType := range map[string]string{"/": "text/html", "/console/views/grid.js": "text/javascript", "/console/style.css": "text/css"} {
 		response := httptest.NewRecorder()
 		handler.ServeHTTP(response, httptest.NewRequest(http.MethodGet, path, nil))
@@ -33,7 +35,7 @@ func TestGridGroupsPartitionsByDataset(t *testing.T) {
 	require.Equal(t, grid{Datasets: []*dataset{
 		{Prefix: "", Realms: []string{"hq"}, Columns: []string{"summary"}},
 		{Prefix: "rollup/", Realms: []string{"site-01", "site-02"}, Columns: []string{"01", "02"}},
-	}}, arrangeGrid([]string{"site-02/rollup/02", "hq/summary", "site-01/rollup/01", "site-01/rollup/02"}))
+	}}, arrangeGrid([]string{"site-02/rollup/02", "hq/summary", "site-01/rollup/01", "site-01/rollup/02"}, testTime))
 }
 
 func TestGridKeepsTheLastColumnsAndBoundsItsCells(t *testing.T) {
@@ -41,11 +43,17 @@ func TestGridKeepsTheLastColumnsAndBoundsItsCells(t *testing.T) {
 	for index := range 60_000 {
 		partitions = append(partitions, fmt.Sprintf("hq/job-%d/%02d", index/100, index%100))
 	}
-	result := arrangeGrid(partitions)
+	result := arrangeGrid(partitions, testTime)
 	require.True(t, result.Truncated)
 	require.Len(t, result.Datasets, maxGridCells/maxGridColumns)
 	require.Len(t, result.Datasets[0].Columns, maxGridColumns)
 	require.Equal(t, "99", result.Datasets[0].Columns[maxGridColumns-1])
+}
+
+func TestFuturePartitionDoesNotDisplaceThePresentFromTheGrid(t *testing.T) {
+	partitions := []string{"site-01/rollup/2030-06-01T08", "site-01/rollup/2030-06-01T10", "site-01/rollup/2030-06-01T11", "site-02/rollup/2030-10-01T00"}
+	expected := []string{"2030-06-01T08", "2030-06-01T09", "2030-06-01T10", "2030-06-01T11", "2030-10-01T00"}
+	require.Equal(t, expected, arrangeGrid(partitions, testTime).Datasets[0].Columns)
 }
 
 // listedStore lists sorted names and counts its calls.
@@ -78,7 +86,7 @@ func TestSearchFindsTheLastPartitionsOfEachDatasetWithoutListingAll(t *testing.T
 	for index := range search.paths {
 		search.paths[index] = "hq/" + search.paths[index]
 	}
-	require.Equal(t, arrangeGrid(store.names), arrangeGrid(search.paths))
+	require.Equal(t, arrangeGrid(store.names, testTime), arrangeGrid(search.paths, testTime))
 	require.False(t, search.isTruncated)
 	require.Less(t, store.callCount, len(store.names)/listingLimit)
 }

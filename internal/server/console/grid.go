@@ -3,10 +3,9 @@ package console
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"maps"
 	"math"
-	"net/http"
+	"net/url"
 	"path"
 	"slices"
 	"time"
@@ -16,16 +15,19 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/orchestrator"
 	"github.com/kolvana/realmlog/internal/orchestrator/partition"
-	"github.com/kolvana/realmlog/internal/server/httpapi"
 )
 
 const (
 	maxGridColumns     = 36
+	maxFutureColumns   = 12
+	maxZoneOffset      = 14 * time.Hour
 	maxGridCells       = 20_000
 	maxConcurrentReads = 8
-	gridTimeout        = 20 * time.Second
+	realmsPerGrid      = 50
 	// stateWaiting is a partition that has an active want and no live run.
 	stateWaiting api.PartitionState = "waiting"
+	// stateBlocked is a missing partition whose last want has failed, usually because of an input.
+	stateBlocked api.PartitionState = "blocked"
 )
 
 // grid has the states of the last partitions of each dataset, and of those with an active want, by realm and path.
@@ -33,6 +35,10 @@ type grid struct {
 	Datasets []*dataset `json:"datasets"`
 	// Truncated is true if datasets were omitted.
 	Truncated bool `json:"truncated"`
+	// Summary describes the other realms of this page. Behind has those whose mirrors may lack partitions.
+	Summary *fleetSummary `json:"summary,omitempty"`
+	Behind  []remoteRealm `json:"behind,omitempty"`
+	Next    string        `json:"next,omitempty"`
 }
 
 // dataset has the partitions REALM/PrefixCOLUMN.
@@ -44,38 +50,33 @@ type dataset struct {
 	States [][]api.PartitionState `json:"states"`
 }
 
-type gridHandler struct {
-	store  api.Store
-	builds api.Builds
-}
-
-func (h gridHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	ctx, cancel := context.WithTimeout(request.Context(), gridTimeout)
-	defer cancel()
-	result, err := h.readGrid(ctx, request.URL.Query().Get("realm"), request.URL.Query().Get("prefix"))
-	if err != nil {
-		httpapi.WriteError(writer, request, err)
-		return
+// readGrid reads the paths that start with the parameter prefix, in the realm of the parameter realm.
+// Without that, it reads the local realm and the readable ones of one page, which follows the realm of the parameter after.
+func (c Config) readGrid(ctx context.Context, parameters url.Values) (grid, error) {
+	request, selectedRealm := api.StatusRequest{Health: api.HealthOmitted, After: parameters.Get("after"), Limit: realmsPerGrid}, parameters.Get("realm")
+	if selectedRealm != "" {
+		request = api.StatusRequest{Health: api.HealthOmitted, Realms: []string{selectedRealm}}
 	}
-	writer.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(writer).Encode(result)
-}
-
-// readGrid reads the paths that start with pathPrefix, in realm or, if it is empty, in every readable realm.
-func (h gridHandler) readGrid(ctx context.Context, realm, pathPrefix string) (grid, error) {
-	found, err := h.findPartitions(ctx, realm, pathPrefix)
+	status, err := api.ReadStatus(ctx, c.Store, request)
 	if err != nil {
 		return grid{}, err
 	}
-	result := arrangeGrid(slices.Collect(maps.Keys(found.hasActiveWant)))
-	result.Truncated = result.Truncated || found.isTruncated
+	found, err := c.findPartitions(ctx, status, selectedRealm, parameters.Get("prefix"))
+	if err != nil {
+		return grid{}, err
+	}
+	result := arrangeGrid(slices.Collect(maps.Keys(found.wantStates)), time.Now())
+	result.Truncated, result.Next = result.Truncated || found.isTruncated, status.NextAfter
+	remotes := listRemoteRealms(status, time.Now())
+	result.Summary = new(summarizeFleet(remotes, status.Realm))
+	result.Behind = slices.DeleteFunc(remotes, func(remote remoteRealm) bool { return !remote.isBehind() })
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentReads)
 	for _, set := range result.Datasets {
 		set.States = make([][]api.PartitionState, len(set.Realms))
 		for rowIndex, owner := range set.Realms {
 			group.Go(func() (err error) {
-				set.States[rowIndex], err = h.readRow(ctx, owner+"/"+set.Prefix, set.Columns, found.hasActiveWant)
+				set.States[rowIndex], err = c.readRow(ctx, owner+"/"+set.Prefix, set.Columns, found.wantStates)
 				return err
 			})
 		}
@@ -84,7 +85,7 @@ func (h gridHandler) readGrid(ctx context.Context, realm, pathPrefix string) (gr
 }
 
 // arrangeGrid groups partitions by their paths up to the last slash. It leaves dataset.States empty.
-func arrangeGrid(partitions []string) grid {
+func arrangeGrid(partitions []string, now time.Time) grid {
 	datasets := map[string]*dataset{}
 	for _, name := range partitions {
 		realm, partitionPath := api.SplitStream(name)
@@ -98,8 +99,7 @@ func arrangeGrid(partitions []string) grid {
 	result, cellCount := grid{Datasets: []*dataset{}}, 0
 	for _, prefix := range slices.Sorted(maps.Keys(datasets)) {
 		set := datasets[prefix]
-		set.Realms, set.Columns = sortUnique(set.Realms), addMissingTimes(sortUnique(set.Columns))
-		set.Columns = set.Columns[max(0, len(set.Columns)-maxGridColumns):]
+		set.Realms, set.Columns = sortUnique(set.Realms), selectColumns(sortUnique(set.Columns), now)
 		if cellCount += len(set.Realms) * len(set.Columns); cellCount > maxGridCells {
 			result.Truncated = true
 			break
@@ -107,6 +107,23 @@ func arrangeGrid(partitions []string) grid {
 		result.Datasets = append(result.Datasets, set)
 	}
 	return result
+}
+
+// selectColumns returns the last of the sorted columns. Those of days that have begun in no time zone at now
+// take at most maxFutureColumns from the others, and no gap is filled before them.
+func selectColumns(columns []string, now time.Time) []string {
+	futureIndex := slices.IndexFunc(columns, func(column string) bool {
+		day, err := time.Parse(time.DateOnly, column[:min(len(column), len(time.DateOnly))])
+		return err == nil && day.After(now.Add(maxZoneOffset))
+	})
+	var future []string
+	if futureIndex > 0 {
+		columns, future = slices.Clip(columns[:futureIndex]), columns[futureIndex:]
+	}
+	columns = addMissingTimes(columns)
+	future = future[:min(len(future), max(maxFutureColumns, maxGridColumns-len(columns)))]
+	columns = slices.Concat(columns, future)
+	return columns[max(0, len(columns)-maxGridColumns):]
 }
 
 // addMissingTimes fills the last gaps in sorted columns that are all days, hours or minutes. Their interval is the shortest that occurs.
@@ -138,13 +155,13 @@ func sortUnique(names []string) []string { return slices.Compact(slices.Sorted(s
 
 // readRow returns the states of prefix plus each of the sorted columns. It lists
 // a page from the first column that no earlier page covers, so adjacent columns take one call.
-func (h gridHandler) readRow(ctx context.Context, prefix string, columns []string, hasActiveWant map[string]bool) ([]api.PartitionState, error) {
+func (c Config) readRow(ctx context.Context, prefix string, columns []string, wantStates map[string]api.PartitionState) ([]api.PartitionState, error) {
 	states := make([]api.PartitionState, len(columns))
 	listedStates, lastListed, hasMore := map[string]api.PartitionState{}, "", true
 	for index, column := range columns {
 		name := prefix + column
 		for after := orchestrator.FormatPartitionToken(name); hasMore && lastListed < name; {
-			page, err := h.builds.ListPartitions(ctx, api.BuildListRequest{Realm: partition.Realm(name), PartitionPrefix: prefix, After: after, Limit: len(columns) - index})
+			page, err := c.Builds.ListPartitions(ctx, api.BuildListRequest{Realm: partition.Realm(name), PartitionPrefix: prefix, After: after, Limit: len(columns) - index})
 			if err != nil {
 				return nil, err
 			}
@@ -154,8 +171,9 @@ func (h gridHandler) readRow(ctx context.Context, prefix string, columns []strin
 			after, hasMore = page.Next, page.Next != ""
 		}
 		state := cmp.Or(listedStates[name], api.PartitionMissing)
-		if hasActiveWant[name] && state != api.PartitionBuilding && state != api.PartitionBuilt {
-			state = stateWaiting
+		if wantState := wantStates[name]; wantState == stateWaiting && state != api.PartitionBuilding && state != api.PartitionBuilt ||
+			wantState == stateBlocked && state == api.PartitionMissing {
+			state = wantState
 		}
 		states[index] = state
 	}

@@ -1,8 +1,8 @@
 package console
 
 import (
+	"cmp"
 	"context"
-	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -26,33 +26,32 @@ const (
 
 // candidates are the partitions from which a grid is arranged.
 type candidates struct {
-	hasActiveWant map[string]bool
-	isTruncated   bool
+	// wantStates has stateWaiting, stateBlocked or "" for each partition.
+	wantStates  map[string]api.PartitionState
+	isTruncated bool
 }
 
-// findPartitions skips the realms that the user cannot read, unless that is all of them.
-func (h gridHandler) findPartitions(ctx context.Context, selectedRealm, pathPrefix string) (candidates, error) {
-	found := candidates{hasActiveWant: map[string]bool{}}
-	status, err := h.store.Status(ctx)
-	if err != nil {
-		return found, err
-	}
+// findPartitions searches selectedRealm, or else the realms of status. It skips those that the user cannot read, unless that is all of them.
+func (c Config) findPartitions(ctx context.Context, status api.Status, selectedRealm, pathPrefix string) (candidates, error) {
+	found := candidates{wantStates: map[string]api.PartitionState{}}
 	realms := append(model.NewTopology(status).Mirrored, status.Realm)
 	if selectedRealm != "" {
-		// The local realm has the wants that have not reached their owners.
-		realms = sortUnique([]string{selectedRealm, status.Realm})
+		realms = []string{selectedRealm}
 	}
 	var mutex sync.Mutex
 	var denial error
-	isShown := map[string]bool{}
+	isReadable := false
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentReads)
 	for _, realm := range realms {
 		group.Go(func() error {
-			isSelected := selectedRealm == "" || realm == selectedRealm
-			search := partitionSearch{store: h.store, streamPrefix: model.KindPartition.Stream(realm, "")}
-			active, err := h.builds.ListWants(ctx, api.BuildListRequest{Realm: realm, State: api.StateActive, Limit: api.MaxBuildListLimit})
-			if err == nil && isSelected {
+			search := partitionSearch{store: c.Store, streamPrefix: model.KindPartition.Stream(realm, "")}
+			active, err := c.listActiveWants(ctx, status.Realm, realm, pathPrefix)
+			var failed []api.Want
+			if err == nil {
+				failed, err = c.listFailedWants(ctx, realm, realm+"/"+pathPrefix)
+			}
+			if err == nil {
 				err = search.searchRoots(ctx, pathPrefix)
 			}
 			mutex.Lock()
@@ -61,35 +60,44 @@ func (h gridHandler) findPartitions(ctx context.Context, selectedRealm, pathPref
 				denial = err
 				return nil
 			}
-			if isSelected {
-				isShown[realm] = true
-			}
-			found.addRealm(realm, &search, active.Wants)
+			isReadable = true
+			found.addRealm(realm, &search, active, failed)
 			return err
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return found, err
 	}
-	if len(isShown) == 0 {
+	if !isReadable {
 		return found, denial
 	}
-	maps.DeleteFunc(found.hasActiveWant, func(name string, _ bool) bool {
-		owner, partitionPath := api.SplitStream(name)
-		return !isShown[owner] || !strings.HasPrefix(partitionPath, pathPrefix)
-	})
 	return found, nil
 }
 
-func (c *candidates) addRealm(realm string, search *partitionSearch, activeWants []api.Want) {
+// listActiveWants returns the wants for the partitions of owner with pathPrefix. The realm local has those that have not reached owner.
+func (c Config) listActiveWants(ctx context.Context, local, owner, pathPrefix string) (wants []api.Want, _ error) {
+	for _, realm := range slices.Compact([]string{owner, local}) {
+		list, err := c.Builds.ListWants(ctx, api.BuildListRequest{Realm: realm, State: api.StateActive, PartitionPrefix: owner + "/" + pathPrefix, Limit: api.MaxBuildListLimit})
+		if err != nil && (realm == owner || api.CodeOf(err) != api.CodePermissionDenied) {
+			return nil, err
+		}
+		wants = append(wants, list.Wants...)
+	}
+	return wants, nil
+}
+
+func (c *candidates) addRealm(realm string, search *partitionSearch, activeWants, failedWants []api.Want) {
 	c.isTruncated = c.isTruncated || search.isTruncated
 	for _, partitionPath := range search.paths {
-		if name := realm + "/" + partitionPath; !c.hasActiveWant[name] {
-			c.hasActiveWant[name] = false
+		if name := realm + "/" + partitionPath; c.wantStates[name] == "" {
+			c.wantStates[name] = ""
 		}
 	}
+	for _, want := range failedWants {
+		c.wantStates[want.Partition] = cmp.Or(c.wantStates[want.Partition], stateBlocked)
+	}
 	for _, want := range activeWants {
-		c.hasActiveWant[want.Partition] = true
+		c.wantStates[want.Partition] = stateWaiting
 	}
 }
 

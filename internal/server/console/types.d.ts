@@ -18,9 +18,47 @@ interface Status {
   detail?: string;
   release: string;
   members: Member[];
-  mirrors: MirrorStatus[];
-  links: LinkStatus[];
+}
+
+interface RemoteRealm {
+  mirror: MirrorStatus;
+  link?: LinkStatus;
+  state: string;
+  releases?: string[];
+  inbound_backlog?: number;
+  drain_seconds?: number;
+  catching_up?: boolean;
+}
+
+interface FleetSummary {
+  realm_count: number;
+  state_counts: Record<string, number | undefined>;
+  release_counts: Record<string, number>;
+  disconnected: string[];
+  warnings: { realm: string; kind: string; message: string }[];
+  warning_count: number;
+  slowest?: RemoteRealm;
+  catching_up_count: number;
+  inbound_backlog: number;
+  unknown_backlog_count: number;
+  outbound_backlog: number;
+  events_per_second: number;
+}
+
+interface Overview {
+  summary: FleetSummary;
+  remotes: RemoteRealm[];
+  next?: string;
+  problems?: { kind: string; message: string }[];
   placement?: PlacementStatus;
+}
+
+interface AllowedActions {
+  want: boolean;
+  backfill: boolean;
+  taint: boolean;
+  cancel_run: boolean;
+  drain_worker: boolean;
 }
 
 interface PlacementStatus {
@@ -102,6 +140,7 @@ interface Partition {
   inputs?: Instance[];
   code_version?: string;
   omitted_inputs?: string[];
+  unconfirmed?: boolean;
   consumers?: Instance[];
   consumers_truncated?: boolean;
 }
@@ -113,6 +152,8 @@ interface Want {
   state: string;
   source: string;
   pending_delivery?: boolean;
+  stale?: boolean;
+  unconfirmed?: boolean;
   run_id?: string;
   message?: string;
   created_at: string;
@@ -136,6 +177,10 @@ interface Run {
   want_ids: string[] | null;
   want_ids_truncated?: boolean;
   job: string;
+  code_version?: string;
+  sources?: { stream_prefix: string; time_field?: string }[];
+  pending_delivery?: boolean;
+  refusal?: string;
   command: string[];
   worker: string;
   attempt: number;
@@ -155,6 +200,58 @@ interface BuildWorker {
   labels?: string[];
   registered_at: string;
   quarantine_reason?: string;
+  pending_delivery?: boolean;
+  refusal?: string;
+}
+
+interface BuildRequest {
+  id: string;
+  realm: string;
+  partition: string;
+  state: string;
+  pending_delivery?: boolean;
+  message?: string;
+  created_at?: string;
+  ended_at?: string;
+  progress?: OperationProgress;
+}
+
+interface Backfill extends BuildRequest {
+  first_partition: string;
+  last_partition: string;
+  total_count: number;
+  satisfied_count: number;
+  failed_count: number;
+}
+
+interface Taint extends BuildRequest {
+  reason?: string;
+  partitions: string[];
+  partitions_truncated?: boolean;
+}
+
+type OperationProgress = Record<
+  `${"realm" | "pending" | "running" | "succeeded" | "failed" | "canceled" | "unknown"}_count`,
+  number
+>;
+
+interface Operation extends BuildRequest {
+  kind: "want" | "backfill" | "taint";
+  progress: OperationProgress;
+  requests?: { realm: string; id?: string; state: string; message?: string; total_count?: number }[];
+  next?: string;
+}
+
+interface Job {
+  name: string;
+  realm: string;
+  partition: string;
+  realms?: string[];
+  schedule?: { cron: string };
+  code_version?: string;
+  canary_realms?: string[];
+  canary?: { realms: string[]; code_version: string };
+  updated_at: string;
 }
 
 interface Dataset {
@@ -170,6 +267,10 @@ interface BuildItems {
   runs: Run;
   partitions: Partition;
   workers: BuildWorker;
+  backfills: Backfill;
+  taints: Taint;
+  operations: Operation;
+  jobs: Job;
 }
 
 interface Column<Row> {

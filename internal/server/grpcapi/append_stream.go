@@ -297,7 +297,15 @@ func (s *appendStream) refuseRequests(count int, refusal error, done event.Outco
 
 // weighRequest returns the count of results for which request is charged.
 func weighRequest(request *pb.AppendRequest) int {
-	return min(max(len(request.Appends), 1), api.MaxAppendEvents)
+	// eventsPerResult is the count of event results that take about resultBytes.
+	const eventsPerResult = 32
+	weight := len(request.Appends)
+	for _, part := range request.Appends {
+		if part.OnDuplicate == pb.OnDuplicate_ON_DUPLICATE_SKIP {
+			weight += len(part.Events) / eventsPerResult
+		}
+	}
+	return min(max(weight, 1), api.MaxAppendEvents)
 }
 
 // measureGroup returns the count and total weight of the leading requests that are started together.

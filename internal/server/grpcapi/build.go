@@ -101,3 +101,7 @@ func (s buildsServer) RebuildJob(ctx context.Context, request *pb.JobRequest) (*
 func (s buildsServer) RenewWorker(ctx context.Context, request *pb.RenewWorkerRequest) (*pb.WorkerRenewal, error) {
 	return callConverted(ctx, s.builds.RenewWorker, request, &pb.WorkerRenewal{})
 }
+
+func (s buildsServer) RollBackJob(ctx context.Context, request *pb.RollBackJobRequest) (*pb.JobInfo, error) {
+	return callConverted(ctx, s.builds.RollBackJob, request, &pb.JobInfo{})
+}

@@ -51,7 +51,10 @@ func (s maintenanceServer) serveRestore(stream pb.Maintenance_RestoreServer, isD
 	if err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
-	request := api.RestoreRequest{IncarnationID: first.GetIncarnationId(), IgnoreCopies: first.GetIgnoreCopies(), FromArchive: api.HistoryID(first.GetFromArchive()), DryRun: isDryRun}
+	request := api.RestoreRequest{
+		IncarnationID: first.GetIncarnationId(), IgnoreCopies: first.GetIgnoreCopies(), FromArchive: api.HistoryID(first.GetFromArchive()), DryRun: isDryRun,
+		IgnoreArchive: first.GetIgnoreArchive(), ArchiveHistory: api.HistoryID(first.GetArchiveHistory()), AcceptClock: first.GetAcceptClock(),
+	}
 	incarnation, err := s.maintenance.Restore(stream.Context(), request, &restoreReader{stream: stream, unread: first.GetData()})
 	if err != nil {
 		return protoconv.ToStatusError(err)
@@ -85,6 +88,22 @@ func (s maintenanceServer) ResolveFork(ctx context.Context, request *pb.ResolveF
 	return callConverted(ctx, s.maintenance.ResolveFork, request, &pb.ForkResolution{})
 }
 
+func (s maintenanceServer) AcceptBareVersions(ctx context.Context, request *pb.AcceptBareVersionsRequest) (*pb.BareVersionAcceptance, error) {
+	return callConverted(ctx, s.maintenance.AcceptBareVersions, request, &pb.BareVersionAcceptance{})
+}
+
+func (s maintenanceServer) Promote(ctx context.Context, request *pb.PromoteRequest) (*pb.Promotion, error) {
+	return callConverted(ctx, s.maintenance.Promote, request, &pb.Promotion{})
+}
+
+func (s maintenanceServer) Recover(ctx context.Context, request *pb.RecoverRequest) (*pb.Recovery, error) {
+	return callConverted(ctx, s.maintenance.Recover, request, &pb.Recovery{})
+}
+
 func (s maintenanceServer) RetireRealm(ctx context.Context, request *pb.RetireRequest) (*pb.Retirement, error) {
 	return callConverted(ctx, s.maintenance.RetireRealm, request, &pb.Retirement{})
+}
+
+func (s maintenanceServer) RepairArchive(ctx context.Context, request *pb.RepairArchiveRequest) (*pb.ArchiveRepair, error) {
+	return callConverted(ctx, s.maintenance.RepairArchive, request, &pb.ArchiveRepair{})
 }

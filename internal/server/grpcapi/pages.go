@@ -11,7 +11,6 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/budget"
 	"github.com/kolvana/realmlog/internal/event"
-	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/protoconv"
 )
 
@@ -24,6 +23,9 @@ func newReadHandler[Message, Request, Page any](
 	convert func(*Message) Request, read func(context.Context, Request) (Page, error), encode func(Page) event.Chunks,
 ) grpc.MethodHandler {
 	handle := func(ctx context.Context, message any) (any, error) {
+		if err := refuseFoundingID(message); err != nil {
+			return nil, err
+		}
 		ctx, endCall := startReadCall(ctx)
 		defer endCall()
 		page, err := read(ctx, convert(message.(*Message)))
@@ -62,29 +64,39 @@ type chargedStream struct {
 
 func (s chargedStream) Context() context.Context { return s.ctx }
 
+func (s chargedStream) RecvMsg(message any) error {
+	if err := s.ServerStream.RecvMsg(message); err != nil {
+		return err
+	}
+	return refuseFoundingID(message)
+}
+
+// refuseFoundingID returns an error for a read that names its history only in the way of format version 1, whose check would be omitted.
+func refuseFoundingID(message any) error {
+	request, isRead := message.(interface {
+		GetFoundingId() string
+		GetHistory() uint64
+	})
+	if !isRead || request.GetFoundingId() == "" || request.GetHistory() != 0 {
+		return nil
+	}
+	return protoconv.ToStatusError(api.Errorf(api.CodeInvalidArgument, "founding_id is no longer supported; upgrade the client, or pass history"))
+}
+
 // holdChunks returns a message that counts against the read budget until gRPC frees it.
 func holdChunks(ctx context.Context, chunks event.Chunks) mem.BufferSlice {
 	return protoconv.NewTrackedBuffers(chunks, budget.HoldEncodedPage(ctx, chunks.CountBytes()))
 }
 
 // encodeEventPage clears the events of page, so that a stalled call does not retain their blocks.
-func (s storeServer) encodeEventPage(page api.EventPage) event.Chunks {
+func encodeEventPage(page api.EventPage) event.Chunks {
 	defer clear(page.Events)
-	return s.addFoundingID(protoconv.EncodeEventPage(page), page.History)
+	return protoconv.EncodeEventPage(page)
 }
 
-func (s storeServer) encodeStreamPage(page api.StreamPage) event.Chunks {
+func encodeStreamPage(page api.StreamPage) event.Chunks {
 	defer clear(page.Events)
-	return s.addFoundingID(protoconv.EncodeStreamPage(page), page.History)
-}
-
-// addFoundingID lets the clients and workers of format version 1 carry the history. It waits for
-// version 2, because until then they can reach a node that refuses every founding_id but its own.
-func (s storeServer) addFoundingID(page event.Chunks, id api.HistoryID) event.Chunks {
-	if s.readFormatVersion != nil && s.readFormatVersion() >= format.V2 {
-		protoconv.AppendFoundingID(page, id)
-	}
-	return page
+	return protoconv.EncodeStreamPage(page)
 }
 
 // sendPages blocks while the client does not read. gRPC queues messages until they exceed 64 KiB.

@@ -10,16 +10,13 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	pb "github.com/kolvana/realmlog/api/realmlogv1"
-	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/protoconv"
 	"github.com/kolvana/realmlog/internal/server/service"
 )
 
 // Config has what a server serves.
 type Config struct {
-	// ReadFormatVersion returns the format version of the realm. It may be nil.
-	ReadFormatVersion func() format.Version
-	Backend           service.Backend
+	Backend service.Backend
 	// StatusChanged returns a channel that the next change of the node's role closes. It is optional.
 	StatusChanged func() <-chan struct{}
 	// Admission, Builds and Maintenance are optional.
@@ -49,7 +46,7 @@ func NewServer(config Config, options ...grpc.ServerOption) Server {
 	}, options...))
 	routing := newRoutingServer(config)
 	pb.RegisterRoutingServer(server, routing)
-	store := storeServer{backend: config.Backend, admission: config.Admission, messageCount: &routing.messageCount, readFormatVersion: config.ReadFormatVersion}
+	store := storeServer{backend: config.Backend, admission: config.Admission, messageCount: &routing.messageCount}
 	server.RegisterService(describeStoreService(store), store)
 	server.RegisterService(describeReplayService(config.Backend), pb.UnimplementedReplayServer{})
 	pb.RegisterAdminServer(server, adminServer{admin: config.Backend})
@@ -70,6 +67,10 @@ type adminServer struct {
 
 func (s adminServer) Init(ctx context.Context, _ *pb.InitRequest) (*pb.AdminResponse, error) {
 	return &pb.AdminResponse{}, protoconv.ToStatusError(s.admin.Init(ctx))
+}
+
+func (s adminServer) Adopt(ctx context.Context, _ *pb.AdoptRequest) (*pb.AdminResponse, error) {
+	return &pb.AdminResponse{}, protoconv.ToStatusError(s.admin.Adopt(ctx))
 }
 
 func (s adminServer) AddMember(ctx context.Context, member *pb.Member) (*pb.AdminResponse, error) {

@@ -17,8 +17,9 @@ import (
 func describeStoreService(store storeServer) *grpc.ServiceDesc {
 	backend := store.backend
 	description := replaceReadHandlers(pb.Store_ServiceDesc, map[string]grpc.MethodHandler{
-		"ReadStream":  newReadHandler(protoconv.FromReadStreamRequest, store.readStreamPage, store.encodeStreamPage),
-		"ReadEvents":  newReadHandler(protoconv.FromReadEventsRequest, backend.ReadEvents, store.encodeEventPage),
+		"ReadStream":  newReadHandler(protoconv.FromReadStreamRequest, store.readStreamPage, encodeStreamPage),
+		"ReadEvents":  newReadHandler(protoconv.FromReadEventsRequest, backend.ReadEvents, encodeEventPage),
+		"ReadLatest":  newReadHandler(fromReadLatestRequest, backend.ReadLatest, encodeLatestPage),
 		"ListStreams": newReadHandler(fromListStreamsRequest, backend.ListStreams, protoconv.EncodeStreamList),
 	})
 	return replaceLargeUnaryMethod(description, "Append", store.serveAppend)
@@ -43,6 +44,8 @@ func describeBuildsService(server buildsServer) *grpc.ServiceDesc {
 		"ListPartitions": newBuildReadHandler[pb.BuildListRequest, pb.PartitionList](budget.ChargeListReads(server.builds.ListPartitions)),
 		"ListTaints":     newBuildReadHandler[pb.BuildListRequest, pb.TaintList](budget.ChargeListReads(server.builds.ListTaints)),
 		"ListBackfills":  newBuildReadHandler[pb.BuildListRequest, pb.BackfillList](budget.ChargeListReads(server.builds.ListBackfills)),
+		"GetOperation":   newBuildReadHandler[pb.GetOperationRequest, pb.Operation](budget.ChargeListReads(server.builds.GetOperation)),
+		"ListOperations": newBuildReadHandler[pb.BuildListRequest, pb.OperationList](budget.ChargeListReads(server.builds.ListOperations)),
 		"ListWorkers":    newBuildReadHandler[pb.BuildListRequest, pb.WorkerList](budget.ChargeListReads(server.builds.ListWorkers)),
 		"GetRunLogs":     newBuildReadHandler[pb.RunLogsRequest, pb.RunLogs](budget.ChargeLogReads(server.builds)),
 	})

@@ -8,7 +8,6 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	pb "github.com/kolvana/realmlog/api/realmlogv1"
-	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/protoconv"
 	"github.com/kolvana/realmlog/internal/server/service"
 )
@@ -19,8 +18,7 @@ type storeServer struct {
 	backend   service.Backend
 	admission service.Admission
 	// messageCount counts the messages of append streams.
-	messageCount      *atomic.Int64
-	readFormatVersion func() format.Version
+	messageCount *atomic.Int64
 }
 
 func (s storeServer) serveAppend(_ any, stream grpc.ServerStream) error {
@@ -66,11 +64,12 @@ func (s storeServer) SubscribeStream(message *pb.ReadStreamRequest, stream pb.St
 	if err := checkBackwardStart(&request); err != nil {
 		return protoconv.ToStatusError(err)
 	}
-	return sendPages(stream, service.ReadStreamPages(stream.Context(), s.backend, request), s.encodeStreamPage)
+	return sendPages(stream, service.ReadStreamPages(stream.Context(), s.backend, request), encodeStreamPage)
 }
 
 func (s storeServer) SubscribeEvents(request *pb.ReadEventsRequest, stream pb.Store_SubscribeEventsServer) error {
-	return sendPages(stream, service.ReplayUntilPlan(stream.Context(), s.backend, protoconv.FromReadEventsRequest(request), request.PlanAfterEvents), s.encodeEventPage)
+	options := service.ReplayOptions{PlanAfterEvents: request.PlanAfterEvents, CompactsLaterTokens: request.CompactsLaterTokens}
+	return sendPages(stream, service.ReplayUntilPlan(stream.Context(), s.backend, protoconv.FromReadEventsRequest(request), options), encodeEventPage)
 }
 
 func fromListStreamsRequest(request *pb.ListStreamsRequest) api.ListStreamsRequest {
@@ -78,10 +77,6 @@ func fromListStreamsRequest(request *pb.ListStreamsRequest) api.ListStreamsReque
 }
 
 func (s storeServer) GetStatus(ctx context.Context, request *pb.StatusRequest) (*pb.Status, error) {
-	readStatus := s.backend.Status
-	if request.Brief {
-		readStatus = s.backend.BriefStatus
-	}
-	status, err := readStatus(ctx)
+	status, err := s.backend.ReadStatus(ctx, protoconv.FromMessage[api.StatusRequest](request))
 	return protoconv.ToMessage(status, &pb.Status{}), protoconv.ToStatusError(err)
 }

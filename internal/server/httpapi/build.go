@@ -15,7 +15,7 @@ import (
 	"github.com/kolvana/realmlog/internal/event/eventjson"
 )
 
-func (h *handler) listBuildRoutes(builds api.Builds) map[string]http.Handler {
+func (h *handler) listBuildRoutes(builds api.Builds, chunks api.ChunkReader) map[string]http.Handler {
 	const get, post = http.MethodGet, http.MethodPost
 	return map[string]http.Handler{
 		"/v1/jobs": methods{get: serveChargedQuery(budget.ChargeListReads(builds.ListJobs), parseListRequest), post: serveCommand(h, builds.ApplyJobs, nil)},
@@ -25,6 +25,7 @@ func (h *handler) listBuildRoutes(builds api.Builds) map[string]http.Handler {
 			http.MethodDelete: serveCommand(h, builds.DeleteJob, selectJobName),
 		},
 		"/v1/jobs/{name}/rebuild":     methods{post: serveCommand(h, builds.RebuildJob, selectJobName)},
+		"/v1/jobs/{name}/rollback":    methods{post: serveCommand(h, builds.RollBackJob, func(request *api.RollBackJobRequest) *string { return &request.Name })},
 		"/v1/wants":                   methods{get: serveChargedQuery(budget.ChargeListReads(builds.ListWants), parseListRequest), post: serveCommand(h, builds.CreateWant, nil)},
 		"/v1/wants/{name...}":         methods{get: serveQuery(builds.GetWant, parseGetRequest)},
 		"/v1/wants/{name}/why":        methods{get: serveQuery(builds.ExplainWant, parseGetRequest)},
@@ -35,12 +36,14 @@ func (h *handler) listBuildRoutes(builds api.Builds) map[string]http.Handler {
 		"/v1/runs/{name}/cancel":      methods{post: serveCommand(h, builds.CancelRun, selectCancelID)},
 		"/v1/partitions":              methods{get: serveChargedQuery(budget.ChargeListReads(builds.ListPartitions), parseListRequest)},
 		"/v1/partitions/{name...}":    methods{get: serveQuery(builds.GetPartition, func(name string, _ *query) api.PartitionRequest { return api.PartitionRequest{Partition: name} })},
-		"/v1/outputs/{name...}":       methods{get: chargeReads(serveOutput(builds))},
+		"/v1/outputs/{name...}":       methods{get: chargeReads(serveOutput(builds, chunks))},
 		"/v1/taints":                  methods{get: serveChargedQuery(budget.ChargeListReads(builds.ListTaints), parseListRequest), post: serveCommand(h, builds.CreateTaint, nil)},
 		"/v1/taints/{name...}":        methods{get: serveQuery(builds.GetTaint, parseGetRequest)},
 		"/v1/backfills":               methods{get: serveChargedQuery(budget.ChargeListReads(builds.ListBackfills), parseListRequest), post: serveCommand(h, builds.CreateBackfill, nil)},
 		"/v1/backfills/{name...}":     methods{get: serveQuery(builds.GetBackfill, parseGetRequest)},
 		"/v1/backfills/{name}/cancel": methods{post: serveCommand(h, builds.CancelBackfill, selectCancelID)},
+		"/v1/operations":              methods{get: serveChargedQuery(budget.ChargeListReads(builds.ListOperations), parseListRequest)},
+		"/v1/operations/{name...}":    methods{get: serveChargedQuery(budget.ChargeListReads(builds.GetOperation), parseOperationRequest)},
 		"/v1/workers":                 methods{get: serveChargedQuery(budget.ChargeListReads(builds.ListWorkers), parseListRequest)},
 		"/v1/workers/{name}/drain":    methods{post: serveCommand(h, builds.DrainWorker, func(request *api.DrainWorkerRequest) *string { return &request.Name })},
 	}
@@ -129,6 +132,10 @@ func parseLogsRequest(id string, parameters *query) api.RunLogsRequest {
 	return api.RunLogsRequest{ID: id, From: api.Version(parameters.takeNumber("from", 0)), Wait: parameters.takeBool("wait")}
 }
 
+func parseOperationRequest(id string, parameters *query) api.GetOperationRequest {
+	return api.GetOperationRequest{ID: id, State: api.OperationState(parameters.takeText("state")), After: parameters.takeText("after"), Limit: parameters.takeLimit()}
+}
+
 func parseListRequest(_ string, parameters *query) api.BuildListRequest {
 	return api.BuildListRequest{
 		Realm:           parameters.takeText("realm"),
@@ -148,25 +155,5 @@ func newJobApplier(builds api.Builds) func(context.Context, api.Job) (api.JobInf
 			return api.JobInfo{}, err
 		}
 		return list.Jobs[0], nil
-	}
-}
-
-func serveOutput(builds api.Builds) handlerFunc {
-	return func(writer http.ResponseWriter, request *http.Request) error {
-		parameters := parseQuery(request)
-		selected := api.PartitionRequest{Partition: request.PathValue("name"), LastGood: parameters.takeBool("last_good")}
-		output, err := callRead(request.Context(), parameters, budget.ChargeOutputReads(builds), selected)
-		if err != nil {
-			return err
-		}
-		if output.URI != "" {
-			return api.Errorf(api.CodeFailedPrecondition, "the output of partition %q is not in the store but at %q", output.Partition, output.URI)
-		}
-		writer.Header().Set("Realmlog-Run-Id", output.RunID)
-		if output.Outdated != "" {
-			writer.Header().Set("Realmlog-Outdated", string(output.Outdated))
-		}
-		writeBody(writer, http.StatusOK, "application/octet-stream", output.Data)
-		return nil
 	}
 }

@@ -59,13 +59,15 @@ func (h *handler) resetGroup(writer http.ResponseWriter, request *http.Request, 
 
 type joinGroupBody struct {
 	api.GroupSettings
+	api.Progress
 	MemberName string        `json:"member_name"`
 	History    api.HistoryID `json:"history"`
 }
 
 func (h *handler) joinGroup(writer http.ResponseWriter, request *http.Request, body joinGroupBody) error {
-	poller, settings, err := consumergroup.JoinPoller(request.Context(), h.backend, request.PathValue("name"), body.MemberName, body.GroupSettings, body.History)
-	return writeResult(writer, map[string]any{"id": poller.MemberID, "history": poller.History(), "settings": settings}, err)
+	options := consumergroup.Options{GroupSettings: body.GroupSettings, MemberName: body.MemberName, Progress: body.Progress, History: body.History}
+	_, membership, err := consumergroup.JoinPoller(request.Context(), h.backend, request.PathValue("name"), options)
+	return writeResult(writer, membership, err)
 }
 
 func (h *handler) newPoller(request *http.Request) consumergroup.Poller {
@@ -82,20 +84,14 @@ func (h *handler) serveReceipt(call func(consumergroup.Poller, context.Context, 
 	})
 }
 
-type pollGroupBody struct {
-	Receipt consumergroup.Receipt `json:"receipt"`
-	Limit   int                   `json:"limit"`
-	Wait    api.Duration          `json:"wait"`
-}
-
-func (h *handler) pollGroup(writer http.ResponseWriter, request *http.Request, body pollGroupBody) error {
+func (h *handler) pollGroup(writer http.ResponseWriter, request *http.Request, body consumergroup.PollRequest) error {
 	// A poll renews the lease of a client that may have gone silently.
 	if body.Wait < 0 || time.Duration(body.Wait) > defaultReadTimeout {
 		return api.Errorf(api.CodeInvalidArgument, "wait %v must be from 0s to %v", body.Wait, defaultReadTimeout)
 	}
-	events, receipt, err := h.newPoller(request).Poll(request.Context(), body.Receipt, body.Limit, time.Duration(body.Wait))
+	result, err := h.newPoller(request).Poll(request.Context(), body)
 	if err != nil {
 		return api.AsError(err, api.CodeUnavailable)
 	}
-	return writePage(writer, request, events, receiptBody{receipt})
+	return writePage(writer, request, result.Events, result)
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"io"
 	"maps"
+	"math"
 	"net"
 	"net/http"
 	"net/url"
@@ -22,10 +23,13 @@ type Config struct {
 	Backend service.Backend
 	// Scheduler admits the encoding of Arrow batches.
 	Scheduler *background.Scheduler
-	// Admission, Builds and Maintenance are optional.
-	Admission   service.Admission
-	Builds      api.Builds
-	Maintenance api.Maintenance
+	// Admission, Builds, Chunks, Maintenance, Administration and Enrollment are optional.
+	Admission      service.Admission
+	Builds         api.Builds
+	Chunks         api.ChunkReader
+	Maintenance    api.Maintenance
+	Administration api.Administration
+	Enrollment     api.Enrollment
 	// Routes are further handlers, such as metrics, by http.ServeMux pattern.
 	Routes map[string]http.Handler
 }
@@ -73,7 +77,8 @@ func NewHandler(config Config) http.Handler {
 		"/readyz":               methods{http.MethodGet: h.serveReadiness},
 		"/v1/status":            methods{http.MethodGet: h.serveStatus},
 		"/v1/append":            methods{http.MethodPost: h.withAdmission(h.appendToStreams)},
-		"/v1/events":            methods{http.MethodGet: chargeReads(h.readEvents)},
+		"/v1/events":            methods{http.MethodGet: chargeReads(h.readEvents), http.MethodPost: chargeReads(h.withBody(h.readEventsAfterToken))},
+		"/v1/latest":            methods{http.MethodGet: chargeReads(h.readLatest)},
 		"/v1/streams":           methods{http.MethodGet: chargeReads(h.listStreams)},
 		"/v1/streams/{name...}": methods{http.MethodGet: chargeReads(h.readStream), http.MethodPost: h.withAdmission(h.appendToStream)},
 	}
@@ -81,8 +86,14 @@ func NewHandler(config Config) http.Handler {
 	if config.Maintenance != nil {
 		maps.Copy(routes, h.listMaintenanceRoutes(config.Maintenance))
 	}
+	if config.Enrollment != nil {
+		maps.Copy(routes, h.listEnrollmentRoutes(config.Enrollment))
+	}
+	if config.Administration != nil {
+		maps.Copy(routes, h.listAdministrationRoutes(config.Administration))
+	}
 	if config.Builds != nil {
-		maps.Copy(routes, h.listBuildRoutes(config.Builds))
+		maps.Copy(routes, h.listBuildRoutes(config.Builds, config.Chunks))
 	}
 	maps.Copy(routes, config.Routes)
 	for pattern, route := range routes {
@@ -150,6 +161,15 @@ func (h *handler) serveReadiness(writer http.ResponseWriter, request *http.Reque
 }
 
 func (h *handler) serveStatus(writer http.ResponseWriter, request *http.Request) error {
-	status, err := h.backend.Status(request.Context())
+	parameters := parseQuery(request)
+	selection := api.StatusRequest{
+		Brief: parameters.takeBool("brief"), Realms: parameters.takeList("realm"), After: parameters.takeText("after"),
+		Limit: int(min(parameters.takeNumber("limit", 0), math.MaxInt32)), Health: api.HealthDetail(parameters.takeText("health")),
+	}
+	// Other parameters are ignored, such as those with which a monitor bypasses caches.
+	if parameters.err != nil {
+		return parameters.err
+	}
+	status, err := h.backend.ReadStatus(request.Context(), selection)
 	return writeResult(writer, status, err)
 }

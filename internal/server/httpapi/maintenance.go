@@ -21,6 +21,12 @@ func (h *handler) listMaintenanceRoutes(maintenance api.Maintenance) map[string]
 		"/v1/verify":  methods{post: serveCommand(h, verify, nil)},
 		"/v1/backup":  methods{get: serveBackup(maintenance)},
 		"/v1/restore": methods{get: checkTarget, post: serveRestore(maintenance)},
+		"/v1/restore/accept-bare-versions": methods{
+			post: serveCommand(h, maintenance.AcceptBareVersions, nil),
+		},
+		"/v1/promote":        methods{post: serveCommand(h, maintenance.Promote, nil)},
+		"/v1/recover":        methods{post: serveCommand(h, maintenance.Recover, nil)},
+		"/v1/archive/repair": methods{post: serveCommand(h, maintenance.RepairArchive, nil)},
 		"/v1/mirrors/{name}/fence": methods{
 			post: serveCommand(h, maintenance.FenceMirror, func(request *api.FenceRequest) *string { return &request.Realm }),
 		},
@@ -37,6 +43,7 @@ func serveBackup(maintenance api.Maintenance) handlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) error {
 		parameters := parseQuery(request)
 		selection := api.BackupRequest{Realm: parameters.takeText("realm"), Stale: parameters.takeStale(), After: api.Position(parameters.takeNumber("after", 0))}
+		selection.WithMirrors = parameters.takeBool("with_mirrors")
 		if err := cmp.Or(parameters.finish(), requireChunkedEncoding(request)); err != nil {
 			return err
 		}
@@ -76,7 +83,8 @@ func serveRestore(maintenance api.Maintenance) handlerFunc {
 		parameters := parseQuery(request)
 		options := api.RestoreRequest{
 			IncarnationID: parameters.takeText("incarnation_id"), IgnoreCopies: parameters.takeList("ignore_copies"), DryRun: parameters.takeBool("dry_run"),
-			FromArchive: parameters.takeHistoryID("from_archive"),
+			FromArchive: parameters.takeHistoryID("from_archive"), ArchiveHistory: parameters.takeHistoryID("archive_history"),
+			IgnoreArchive: parameters.takeBool("ignore_archive"), AcceptClock: parameters.takeBool("accept_clock"),
 		}
 		if err := parameters.finish(); err != nil {
 			return err

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"io"
@@ -33,7 +34,7 @@ func (h *handler) readStream(writer http.ResponseWriter, request *http.Request) 
 	parameters := parseQuery(request)
 	selection := api.ReadStreamRequest{
 		Stream:      request.PathValue("name"),
-		History:     parameters.takeHistory(),
+		History:     parameters.takeHistoryID("history"),
 		Backward:    parameters.takeBackward(),
 		Limit:       parameters.takeLimit(),
 		Stale:       parameters.takeStale(),
@@ -49,11 +50,11 @@ func (h *handler) readStream(writer http.ResponseWriter, request *http.Request) 
 		return err
 	}
 	return writePage(writer, request, page.Events, struct {
-		LastVersion api.Version `json:"last_version"`
-		Sealed      bool        `json:"sealed"`
-		pageHistory
-		Mirror *api.MirrorStatus `json:"mirror,omitempty"`
-	}{page.LastVersion, page.Sealed, newPageHistory(page.History), page.Mirror})
+		LastVersion api.Version       `json:"last_version"`
+		Sealed      bool              `json:"sealed"`
+		History     api.HistoryID     `json:"history"`
+		Mirror      *api.MirrorStatus `json:"mirror,omitempty"`
+	}{page.LastVersion, page.Sealed, page.History, page.Mirror})
 }
 
 func (h *handler) readEvents(writer http.ResponseWriter, request *http.Request) error {
@@ -62,18 +63,24 @@ func (h *handler) readEvents(writer http.ResponseWriter, request *http.Request) 
 		Realm:       parameters.takeText("realm"),
 		After:       api.Cursor(parameters.takeNumber("after", 0)),
 		Token:       api.Token(parameters.takeText("token")),
-		History:     parameters.takeHistory(),
+		TokenFormat: cmp.Or(api.TokenFormat(parameters.takeText("token_format")), api.TokenAuto),
+		History:     parameters.takeHistoryID("history"),
 		Backward:    parameters.takeBackward(),
 		Limit:       parameters.takeLimit(),
 		Stale:       parameters.takeStale(),
 		MinPosition: api.Position(parameters.takeNumber("min_position", 0)),
+		Priority:    parameters.takeBool("priority"),
 		Filter: api.Filter{
 			StreamPrefix: parameters.takeText("stream_prefix"),
 			Origins:      parameters.takeList("origin"),
 			Types:        parameters.takeList("type"),
 			Since:        parameters.takeTime("since"),
 			Until:        parameters.takeTime("until"),
+			Strict:       parameters.takeBool("strict"),
 		},
+	}
+	if acceptsEventStream(request) && selection.Priority {
+		return h.servePrioritySubscription(writer, request, parameters, selection)
 	}
 	if acceptsEventStream(request) {
 		return h.serveSubscription(writer, request, parameters, &replaySubscription{selection}, selection.Backward)
@@ -87,12 +94,13 @@ func (h *handler) readEvents(writer http.ResponseWriter, request *http.Request) 
 		return err
 	}
 	return writePage(writer, request, page.Events, struct {
-		Cursor api.Cursor `json:"cursor"`
-		Token  api.Token  `json:"token,omitempty"`
-		End    bool       `json:"end"`
-		pageHistory
-		Mirror *api.MirrorStatus `json:"mirror,omitempty"`
-	}{page.Cursor, page.Token, page.End, newPageHistory(page.History), page.Mirror})
+		Cursor            api.Cursor        `json:"cursor"`
+		Token             api.Token         `json:"token,omitempty"`
+		End               bool              `json:"end"`
+		UnverifiedOrigins []string          `json:"unverified_origins,omitempty"`
+		History           api.HistoryID     `json:"history"`
+		Mirror            *api.MirrorStatus `json:"mirror,omitempty"`
+	}{page.Cursor, page.Token, page.End, page.UnverifiedOrigins, page.History, page.Mirror})
 }
 
 // chargeReads charges the pages that handle reads to the node's read budget.

@@ -37,6 +37,7 @@ var httpStatuses = map[api.Code]int{
 	api.CodeEventIDConflict:      http.StatusConflict,
 	api.CodeEventIDExpired:       http.StatusConflict,
 	api.CodeEventsDeleted:        http.StatusGone,
+	api.CodeEventsLost:           http.StatusGone,
 	api.CodeStreamSealed:         http.StatusConflict,
 	api.CodeFailedPrecondition:   http.StatusConflict,
 	api.CodeOverloaded:           http.StatusTooManyRequests,

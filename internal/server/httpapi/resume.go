@@ -3,10 +3,14 @@ package httpapi
 import (
 	"cmp"
 	"net/http"
+	"net/url"
 	"strconv"
 	"strings"
 
+	"github.com/go-json-experiment/json"
+
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/event/eventjson"
 	"github.com/kolvana/realmlog/internal/log/history"
 )
 
@@ -16,22 +20,6 @@ func (q *query) takeHistoryID(name string) (id api.HistoryID) {
 	}
 	return id
 }
-
-// takeHistory consumes the parameter history and its earlier name founding_id.
-// The parameter generation has no effect: a cursor has its own, and a version is checked against the archives.
-func (q *query) takeHistory() api.HistoryID {
-	id := q.takeHistoryID("history")
-	q.takeNumber("generation", 0)
-	return cmp.Or(id, history.ParseFoundingID(q.takeText("founding_id")))
-}
-
-// pageHistory has the JSON fields that takeHistory consumes.
-type pageHistory struct {
-	History    api.HistoryID `json:"history"`
-	FoundingID api.HistoryID `json:"founding_id"`
-}
-
-func newPageHistory(id api.HistoryID) pageHistory { return pageHistory{History: id, FoundingID: id} }
 
 // appendEventID appends the id of a server-sent event: NUMBER-HISTORY, where number is its cursor or version.
 // A token would add about 20 bytes per origin to each event.
@@ -89,4 +77,17 @@ func (s *streamSubscription) resumeAfter(id lastEventID) {
 
 func (s *replaySubscription) resumeAfter(id lastEventID) {
 	s.After, s.History, s.Token = api.Cursor(id.number), id.history, id.token
+}
+
+// readEventsAfterToken is readEvents with the token in body, because a full token of thousands of origins exceeds the limits on a URL.
+func (h *handler) readEventsAfterToken(writer http.ResponseWriter, request *http.Request, body []byte) error {
+	var start struct {
+		Token *string `json:"token"`
+	}
+	if err := json.Unmarshal(eventjson.TrimByteOrderMark(body), &start, json.RejectUnknownMembers(true)); err != nil || start.Token == nil {
+		return api.Errorf(api.CodeInvalidArgument, `POST /v1/events reads events, and its body must be {"token": TEXT}; to append, post to /v1/streams/NAME or /v1/append`)
+	}
+	request = request.Clone(request.Context())
+	request.URL.RawQuery += "&token=" + url.QueryEscape(*start.Token)
+	return h.readEvents(writer, request)
 }

@@ -28,5 +28,5 @@ func TestReadsFromTheEndNeedNoDeletedEvent(t *testing.T) {
 	end, err := (&allReader{readCall: call}).findEnd()
 	require.NoError(t, err)
 	require.EqualValues(t, 7, end)
-	require.NoError(t, call.sendNotFoundIfEmpty(api.Filter{StreamPrefix: "site/door-"}))
+	require.NoError(t, (&allReader{readCall: call}).sendProjectionEnd())
 }

@@ -3,14 +3,17 @@ package kurrentapi
 import (
 	"context"
 	"net"
+	"slices"
 	"strconv"
 	"time"
 
 	"github.com/kurrent-io/KurrentDB-Client-Go/protos/kurrentdb/protocols/v1/gossip"
 	"github.com/kurrent-io/KurrentDB-Client-Go/protos/kurrentdb/protocols/v1/serverfeatures"
 	"github.com/kurrent-io/KurrentDB-Client-Go/protos/kurrentdb/protocols/v1/shared"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/auth"
 	"github.com/kolvana/realmlog/internal/protoconv"
 	"github.com/kolvana/realmlog/internal/server/service"
 )
@@ -42,8 +45,12 @@ type gossipServer struct {
 }
 
 // Read reports a member as alive if it is serving. The answering node always is alive, so that a client has a member to select.
+// An anonymous caller learns only the address that it has dialed, and finds other nodes through its other seeds.
 func (s gossipServer) Read(ctx context.Context, _ *shared.Empty) (*gossip.ClusterInfo, error) {
 	status, err := s.backend.BriefStatus(ctx)
+	if auth.IsAnonymous(ctx) {
+		status.Members = selectDialedMember(ctx, status)
+	}
 	cluster := &gossip.ClusterInfo{}
 	for _, member := range status.Members {
 		host, portText, _ := net.SplitHostPort(member.GRPCAddress)
@@ -57,6 +64,17 @@ func (s gossipServer) Read(ctx context.Context, _ *shared.Empty) (*gossip.Cluste
 		}
 	}
 	return cluster, protoconv.ToStatusError(err)
+}
+
+// selectDialedMember returns the answering node, at the authority of the call if that has a port.
+func selectDialedMember(ctx context.Context, status api.Status) []api.Member {
+	members := slices.DeleteFunc(slices.Clone(status.Members), func(member api.Member) bool { return member.Name != status.Node })
+	for _, authority := range metadata.ValueFromIncomingContext(ctx, ":authority") {
+		if _, _, err := net.SplitHostPort(authority); err == nil && len(members) > 0 {
+			members[0].GRPCAddress = authority
+		}
+	}
+	return members
 }
 
 func selectMemberState(status api.Status, member api.Member) gossip.MemberInfo_VNodeState {

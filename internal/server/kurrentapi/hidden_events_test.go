@@ -100,6 +100,30 @@ func TestMaxAgeHidesDeletedEventsOnlyIfTheyAreCertainlyTooOld(t *testing.T) {
 	}
 }
 
+// cachedBackend is an agedBackend that still has the expired version 0 in a cache.
+type cachedBackend struct{ agedBackend }
+
+func (cachedBackend) BriefStatus(context.Context) (api.Status, error) {
+	return api.Status{Clock: api.ClockStatus{Time: time.Now()}}, nil
+}
+
+func (b cachedBackend) ReadStream(ctx context.Context, request api.ReadStreamRequest) (api.StreamPage, error) {
+	if request.ResolveFrom() == 0 {
+		return api.StreamPage{LastVersion: 5, Events: []api.Event{{Stream: request.Stream, Time: time.Now().Add(-time.Hour)}}}, nil
+	}
+	return b.agedBackend.ReadStream(ctx, request)
+}
+
+func TestMaxAgeHidesADeletedEventThatIsStillReadable(t *testing.T) {
+	server, backend := &countingReadServer{}, cachedBackend{agedBackend{trimmedBackend{firstLocal: 3}, time.Now()}}
+	call := &readCall{streamsServer: streamsServer{backend: backend, names: "site"}, ctx: t.Context(), call: server, remainingCount: 1}
+	firstVisible, err := call.applyMetadata("site/valve", streamMetadata{MaxAgeSeconds: 60})
+	require.NoError(t, err)
+	err = call.sendStream(&api.ReadStreamRequest{Stream: "site/valve"}, firstVisible)
+	require.Zero(t, server.messageCount)
+	require.Equal(t, api.CodeEventsDeleted, api.CodeOf(err))
+}
+
 func TestKnownIssueMirroredStreamWithLocalEventsIsReadableWithoutTheArchive(t *testing.T) {
 	call := &readCall{streamsServer: streamsServer{backend: trimmedBackend{}, names: "hq"}, ctx: t.Context()}
 	_, err := call.findFirstVisible(&api.ReadStreamRequest{Stream: "site/valve"})

@@ -22,6 +22,17 @@ type streamMetadata struct {
 	TruncateBefore uint64 `json:"$tb"`
 }
 
+// ageLimit applies $maxAge to the events that a stream had at the start of a read. Each event's own time decides,
+// because the first visible version is only a lower bound if the search for it has met unreachable events.
+type ageLimit struct {
+	cutoff time.Time
+	end    api.Version
+}
+
+func (l ageLimit) hidesEvent(event *api.Event) bool {
+	return event.Version < l.end && event.Time.Before(l.cutoff)
+}
+
 func isMetadataStream(stream string) bool { return strings.HasSuffix(stream, api.MetadataStreamSuffix) }
 
 // validateMetadata checks the data of an event of a metadata stream.
@@ -83,6 +94,7 @@ func (r *readCall) applyMetadata(stream string, metadata streamMetadata) (api.Ve
 		return 0, err
 	}
 	cutoff := node.Clock.Time.Add(-time.Duration(min(metadata.MaxAgeSeconds, maxAgeSecondsLimit)) * time.Second)
+	r.ageLimit = ageLimit{cutoff: cutoff, end: end.LastVersion + 1}
 	return r.findFirstSince(stream, first, end.LastVersion+1, cutoff)
 }
 

@@ -30,6 +30,10 @@ type readCall struct {
 	isSubscription, isBackward bool
 	// remainingCount is how many more events the client has requested.
 	remainingCount uint64
+	// ageLimit is zero unless the stream has $maxAge.
+	ageLimit ageLimit
+	// lastVersion is that of the stream in the latest page, or nil.
+	lastVersion *api.Version
 }
 
 func (s streamsServer) Read(request *streams.ReadReq, call streams.Streams_ReadServer) error {
@@ -113,6 +117,15 @@ func formatType(event *api.Event) string {
 		return systemMarker + event.Type
 	}
 	return event.Type
+}
+
+// needsLastPosition reports whether the client waits for the last_stream_position after the events of a stream.
+func (r *readCall) needsLastPosition() bool {
+	return r.options.GetControlOption().GetCompatibility() >= 1
+}
+
+func (r *readCall) sendLastPosition(revision uint64) error {
+	return r.call.Send(&streams.ReadResp{Content: &streams.ReadResp_LastStreamPosition{LastStreamPosition: revision}})
 }
 
 func (r *readCall) sendConfirmation() error {

@@ -35,7 +35,7 @@ func (r *readCall) serveAll() error {
 	// Some clients represent the end as position -1.
 	startsAtEnd := r.options.GetAll().GetEnd() != nil || start >= math.MaxInt64
 	all := &allReader{readCall: r, checkpointInterval: filter.checkpointInterval, request: api.ReadEventsRequest{
-		After: r.base.toCursor(start), Backward: r.isBackward, Filter: api.Filter{StreamPrefix: filter.findStreamPrefix()},
+		After: r.base.toCursor(start), Backward: r.isBackward, Filter: api.Filter{StreamPrefix: filter.findStreamPrefix()}, TokenFormat: api.TokenAuto,
 	}}
 	if filter.isSet() {
 		all.matchEvent = filter.matchEvent

@@ -35,7 +35,7 @@ func (r *readCall) serveProjection(name string, filter api.Filter) error {
 	revision := r.options.GetStream().GetRevision()
 	startsAtEnd := r.options.GetStream().GetEnd() != nil || revision >= math.MaxInt64
 	all := &allReader{readCall: r, matchEvent: matchLinkedEvent, request: api.ReadEventsRequest{
-		After: r.base.toCursor(revision), Backward: r.isBackward, Filter: filter,
+		After: r.base.toCursor(revision), Backward: r.isBackward, Filter: filter, TokenFormat: api.TokenAuto,
 	}}
 	if r.isSubscription {
 		return all.serveSubscription(startsAtEnd)
@@ -45,10 +45,10 @@ func (r *readCall) serveProjection(name string, filter api.Filter) error {
 		all.request.After++
 	}
 	requestedCount := r.remainingCount
-	if err := all.serveRead(startsAtEnd); err != nil || r.remainingCount < requestedCount {
+	if err := all.serveRead(startsAtEnd); err != nil || r.remainingCount < requestedCount && !r.needsLastPosition() {
 		return err
 	}
-	return r.sendNotFoundIfEmpty(filter)
+	return all.sendProjectionEnd()
 }
 
 func isLinkedEvent(event api.Event) bool { return !isSystemStream(event.Stream) }
@@ -57,14 +57,36 @@ func matchLinkedEvent(_ context.Context, event *api.Event) (bool, error) {
 	return isLinkedEvent(*event), nil
 }
 
-func (r *readCall) sendNotFoundIfEmpty(filter api.Filter) error {
-	for page, err := range service.ReplayPages(r.ctx, r.backend, api.ReadEventsRequest{Backward: true, Filter: filter}) {
+// sendProjectionEnd reports that the projection has no link, or the revision of its last one if the client needs that.
+func (a *allReader) sendProjectionEnd() error {
+	last, err := a.findLastLink()
+	switch {
+	case err != nil:
+		return err
+	case last == 0:
+		return a.sendNotFound()
+	case a.needsLastPosition():
+		return a.sendLastPosition(a.base.toPosition(last))
+	}
+	return nil
+}
+
+// findLastLink returns 0 if the projection has no link. If its last may be deleted, it returns a cursor that no link follows.
+func (a *allReader) findLastLink() (api.Cursor, error) {
+	request := api.ReadEventsRequest{Backward: true, Filter: a.request.Filter, Limit: lastLinkPageEvents}
+	for page, err := range service.ReplayPages(a.ctx, a.backend, request) {
 		if api.CodeOf(err) == api.CodeEventsDeleted {
-			return nil // The stream may have one of those events.
+			return api.FindHeadCursor(a.ctx, a.backend, request.Filter)
 		}
-		if err != nil || slices.ContainsFunc(page.Events, isLinkedEvent) {
-			return err
+		if err != nil {
+			return 0, err
+		}
+		if index := slices.IndexFunc(page.Events, isLinkedEvent); index >= 0 {
+			return page.Events[index].Cursor, nil
 		}
 	}
-	return r.sendNotFound()
+	return 0, nil
 }
+
+// lastLinkPageEvents is small, because only system events can precede the last link in a backward read.
+const lastLinkPageEvents = 64

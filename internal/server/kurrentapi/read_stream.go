@@ -35,7 +35,17 @@ func (r *readCall) serveStream() error {
 	if api.CodeOf(err) == api.CodeNotFound {
 		return r.sendNotFound()
 	}
-	return err
+	if err != nil || !r.needsLastPosition() {
+		return err
+	}
+	if r.lastVersion == nil {
+		end, err := r.readStreamEnd(request.Stream, false)
+		if err != nil {
+			return err
+		}
+		r.lastVersion = &end.LastVersion
+	}
+	return r.sendLastPosition(uint64(*r.lastVersion))
 }
 
 func (r *readCall) sendNotFound() error {
@@ -43,7 +53,7 @@ func (r *readCall) sendNotFound() error {
 	return r.call.Send(&streams.ReadResp{Content: &streams.ReadResp_StreamNotFound_{StreamNotFound: notFound}})
 }
 
-// sendStream omits the versions below firstVisible, and advances request past the pages that it reads.
+// sendStream omits the versions below firstVisible and those that ageLimit hides, and advances request past the pages that it reads.
 func (r *readCall) sendStream(request *api.ReadStreamRequest, firstVisible api.Version) error {
 	if !r.isBackward && request.ResolveFrom() < firstVisible {
 		request.From, request.History = &firstVisible, api.CurrentHistory
@@ -56,14 +66,18 @@ func (r *readCall) sendStream(request *api.ReadStreamRequest, firstVisible api.V
 			return err
 		}
 		request.Advance(page)
-		visible := slices.DeleteFunc(page.Events, func(event api.Event) bool { return event.Version < firstVisible })
+		r.lastVersion = &page.LastVersion
+		visible := slices.DeleteFunc(page.Events, func(event api.Event) bool {
+			return event.Version < firstVisible || r.ageLimit.hidesEvent(&event)
+		})
 		if len(visible) > 0 {
 			err = r.backend.AssignCursors(r.ctx, request.Stream, visible)
 		}
 		if err == nil {
 			err = r.sendEvents(visible)
 		}
-		if err != nil || r.remainingCount == 0 || len(visible) < len(page.Events) || r.isBackward && request.ResolveFrom() < firstVisible {
+		hasPassedVisible := r.isBackward && (len(visible) < len(page.Events) || request.ResolveFrom() < firstVisible)
+		if err != nil || r.remainingCount == 0 || hasPassedVisible {
 			return err
 		}
 	}

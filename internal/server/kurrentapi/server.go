@@ -22,7 +22,7 @@ import (
 
 // Register adds the protocol's services for a node of realm to server.
 func Register(server grpc.ServiceRegistrar, backend service.Backend, realm string) {
-	streams.RegisterStreamsServer(server, streamsServer{backend: backend, names: namespace(realm), cachedBase: new(atomic.Uint64)})
+	streams.RegisterStreamsServer(server, streamsServer{backend: service.OmitPriority(backend), names: namespace(realm), cachedBase: new(atomic.Uint64)})
 	gossip.RegisterGossipServer(server, gossipServer{backend: backend})
 	serverfeatures.RegisterServerFeaturesServer(server, featuresServer{})
 }

@@ -14,6 +14,9 @@ import (
 // collectTimeout bounds the wait for the build state, which is locked while it is rebuilt.
 const collectTimeout = time.Second
 
+// maxRealmsOnEveryNode bounds the other realms that each node reports. One has about 30 series.
+const maxRealmsOnEveryNode = 256
+
 // nodeCollector is an unchecked collector: it describes nothing in advance, so
 // that each metric's name, help and value are in one statement.
 type nodeCollector struct{ Sources }
@@ -24,11 +27,13 @@ func (c nodeCollector) Collect(metrics chan<- prometheus.Metric) {
 	ctx, cancel := context.WithTimeout(context.Background(), collectTimeout)
 	defer cancel()
 	output := sampleWriter{metrics: metrics}
-	status, err := c.Service.Status(ctx)
+	status, err := c.readStatus(ctx)
 	if output.checkSource(err) {
 		writeStatus(output, status)
 		writeRetention(output, status)
+		writeFailover(output, status.Failover)
 	}
+	output.writeCounter("link_received_events_total", "Events that this node has received from other realms, with repeats.", c.CountLinkEvents())
 	c.writeConsensus(output)
 	c.writeStorage(output)
 	c.writeBackgroundWork(output)
@@ -39,6 +44,18 @@ func (c nodeCollector) Collect(metrics chan<- prometheus.Metric) {
 	if expiry := c.CertificateExpiry(); !expiry.IsZero() {
 		output.writeGauge("certificate_expiry_timestamp_seconds", "Expiry of the node's certificate.", convertTime(&expiry))
 	}
+}
+
+// readStatus selects all other realms, unless they are many and the leader reports them.
+func (c nodeCollector) readStatus(ctx context.Context) (api.Status, error) {
+	status, err := c.Service.ReadStatus(ctx, api.StatusRequest{Limit: maxRealmsOnEveryNode})
+	if err != nil || status.NextAfter == "" {
+		return status, err
+	}
+	if status.State == api.StateLeader {
+		return c.Service.Status(ctx)
+	}
+	return c.Service.ReadStatus(ctx, api.StatusRequest{Realms: []string{status.Realm}})
 }
 
 func writeStatus(output sampleWriter, status api.Status) {
@@ -62,7 +79,6 @@ func writeStatus(output sampleWriter, status api.Status) {
 		remote.writeGauge("link_connected", "1 if any node of this realm has a link to remote_realm.", convertBool(link.Connected))
 		remote.writeGauge("link_format_version", "Format version of the link; 0 unless it is connected.", float64(link.FormatVersion))
 		remote.writeGauge("link_history_rejected", "1 if remote_realm mirrors another history of this realm.", convertBool(link.RejectsHistory))
-		remote.writeGauge("link_exceeds_exports", "1 if remote_realm gets the whole log only because the link has format version 1.", convertBool(link.ExceedsExports))
 		remote.writeGauge("link_backlog_events", "Local events that remote_realm has not confirmed.", float64(link.Backlog))
 		remote.writeGauge("link_confirmed_position", "Last local position that remote_realm has confirmed.", float64(link.ConfirmedPosition))
 		remote.writeGauge("link_last_contact_timestamp_seconds", "Last contact over the link; 0 if none is known.", convertTime(link.LastContact))

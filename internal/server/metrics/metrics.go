@@ -30,6 +30,8 @@ type Sources struct {
 	Orchestrator *orchestrator.Orchestrator
 	Appends      *AppendMeter
 	Replays      *ReplayMeter
+	// CountLinkEvents returns the count of events that the node has received from other realms.
+	CountLinkEvents func() uint64
 	// CertificateExpiry returns the zero time without TLS.
 	CertificateExpiry func() time.Time
 }

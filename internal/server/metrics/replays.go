@@ -30,7 +30,9 @@ func NewReplayMeter(backend service.Backend) *ReplayMeter {
 func (m *ReplayMeter) FetchGroup(ctx context.Context, request replay.FetchRequest) (replay.Group, error) {
 	group, err := m.Backend.FetchGroup(ctx, request)
 	if err == nil {
-		m.byteCounts.WithLabelValues(string(group.Encoding)).Add(float64(len(group.Data)))
+		for _, counted := range append([]replay.Group{group}, group.Further...) {
+			m.byteCounts.WithLabelValues(string(counted.Encoding)).Add(float64(len(counted.Data)))
+		}
 	}
 	return group, err
 }

@@ -18,6 +18,10 @@ func writeRetention(output sampleWriter, status api.Status) {
 	output.writeGauge("retention_budget_bytes", "Budget for the events and their indexes; 0 without one.", float64(storage.BudgetBytes))
 	output.writeGauge("retention_blocked", "1 while the node keeps events beyond its budget.", convertBool(storage.Blocker != ""))
 	output.writeGauge("archive_failing", "1 on the leader while its uploads fail.", convertBool(storage.ArchiveError != ""))
+	output.writeGauge("restore_point_age_seconds", "On the leader, the period of own events that a restore from the archive could lose.", storage.RestorePointAgeSeconds)
+	output.writeGauge("mirrors_archive_age_seconds", "On the leader, the age of the mirrors and the merged order in the archive.", storage.MirrorsArchiveAgeSeconds)
+	output.writeGauge("archive_interval_seconds", "On the leader, the configured time between two restore points.", storage.ArchiveIntervalSeconds)
+	output.writeGauge("archive_gaps", "Ranges of deleted events that the archive has lost.", float64(len(storage.Gaps)))
 	logs := map[string]api.StoredLog{status.Realm: {FirstLocalPosition: 1}}
 	for _, log := range storage.Logs {
 		logs[log.Name] = log

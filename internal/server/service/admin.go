@@ -12,7 +12,15 @@ const maxMemberNameBytes = 255
 
 // Init implements api.Admin.
 func (s *Service) Init(ctx context.Context) error {
+	if err := s.config.Shipper.CheckNotServedElsewhere(ctx); err != nil {
+		return err
+	}
 	return classifyWriteError(s.config.Store.Init(ctx))
+}
+
+// Adopt implements api.Admin.
+func (s *Service) Adopt(ctx context.Context) error {
+	return classifyWriteError(s.config.Consensus.Adopt(ctx))
 }
 
 // AddMember implements api.Admin.

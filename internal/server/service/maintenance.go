@@ -37,6 +37,10 @@ func (m maintenance) Restore(ctx context.Context, request api.RestoreRequest, in
 	return m.Store.Restore(ctx, request, input, m.shipper.SearchCopies)
 }
 
+func (m maintenance) Promote(ctx context.Context, request api.PromoteRequest) (api.Promotion, error) {
+	return m.Store.Promote(ctx, request, m.shipper)
+}
+
 // FenceMirror refuses to cut off a realm that is evidently still running.
 func (m maintenance) FenceMirror(ctx context.Context, request api.FenceRequest) (api.Incarnation, error) {
 	if err := m.shipper.CheckDisconnected(ctx, request); err != nil {

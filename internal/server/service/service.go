@@ -16,6 +16,8 @@ import (
 type Backend interface {
 	api.Store
 	api.Admin
+	api.LatestReader
+	api.StatusReader
 	replay.Source
 	// AppendAsync starts appends without blocking and calls done exactly once for each,
 	// possibly before it returns. It may overwrite the items of requests. Neither it nor
@@ -25,12 +27,15 @@ type Backend interface {
 	AssignCursors(ctx context.Context, stream string, events []api.Event) error
 	// ReadRealmID returns the random ID that `realmlog init` gave the realm. A restore keeps it.
 	ReadRealmID(ctx context.Context) (string, error)
+	// ListOrigins returns where the replay of each origin ends.
+	ListOrigins(ctx context.Context, request replay.OriginsRequest) (*replay.OriginList, error)
 	// BriefStatus is Status without Mirrors and Links.
 	BriefStatus(ctx context.Context) (api.Status, error)
 }
 
 // Store is the local realm's store. It validates requests itself.
 type Store interface {
+	api.LatestReader
 	replay.Source
 	AppendAll(requests []event.AppendRequest, done event.OutcomeHandler)
 	ReadStream(ctx context.Context, request api.ReadStreamRequest) (api.StreamPage, error)
@@ -38,13 +43,17 @@ type Store interface {
 	ListStreams(ctx context.Context, request api.ListStreamsRequest) (api.StreamList, error)
 	AssignCursors(ctx context.Context, stream string, events []api.Event) error
 	ReadRealmID(ctx context.Context) (string, error)
+	// Status has only the own log in Storage.Logs.
+	ListOrigins(ctx context.Context, request replay.OriginsRequest) (*replay.OriginList, error)
 	Status() api.Status
+	ListStoredMirrors(isSelected func(realm string) bool) []api.StoredLog
 	Init(ctx context.Context) error
 	CheckMemberFormat(ctx context.Context, member api.Member) error
 }
 
-// Consensus extends the local realm.
+// Consensus resumes and extends the local realm.
 type Consensus interface {
+	Adopt(ctx context.Context) error
 	AddLearner(ctx context.Context, member api.Member) error
 }
 
@@ -52,9 +61,13 @@ type Consensus interface {
 type Shipper interface {
 	Forward(ctx context.Context, appends []api.StreamAppend) ([]api.AppendResult, error)
 	Mirror(realm string) (api.MirrorStatus, bool)
-	Mirrors() []api.MirrorStatus
+	// ListMirrors also reports whether request.Limit has omitted any.
+	ListMirrors(request api.StatusRequest) (_ []api.MirrorStatus, hasMore bool)
 	Links() []api.LinkStatus
 	Placement() *api.PlacementStatus
+	DescribeFailover() *api.FailoverStatus
+	// CheckNotServedElsewhere fails if the other data centre serves the local realm.
+	CheckNotServedElsewhere(ctx context.Context) error
 	// SetReachability fills in Reachable and Serving.
 	SetReachability(members []api.Member)
 	RemoveMember(ctx context.Context, name string) error
@@ -86,7 +99,11 @@ func (s *Service) ReadStream(ctx context.Context, request api.ReadStreamRequest)
 	page, err := classifyRead(ctx, s.config.Store.ReadStream, request)
 	if err == nil {
 		realm, _ := api.SplitStream(request.Stream)
-		page.Mirror = s.describeMirror(realm, findMaxPosition(page.Events))
+		readEnd := findMaxPosition(page.Events)
+		if request.ReadsEarlyResults {
+			readEnd = 0 // The events can be beyond the mirror.
+		}
+		page.Mirror = s.describeMirror(realm, readEnd)
 	}
 	return page, err
 }
@@ -135,7 +152,10 @@ func (s *Service) describeMirror(realm string, readEnd api.Position) *api.Mirror
 		return nil
 	}
 	if mirror, isMirrored := s.config.Shipper.Mirror(realm); isMirrored {
-		mirror.Position, mirror.SourcePosition = max(mirror.Position, readEnd), max(mirror.SourcePosition, readEnd)
+		if readEnd > mirror.PriorityPosition {
+			mirror.Position = max(mirror.Position, readEnd)
+		}
+		mirror.SourcePosition = max(mirror.SourcePosition, mirror.PriorityPosition, readEnd)
 		return &mirror
 	}
 	return nil
@@ -146,28 +166,4 @@ func findMaxPosition(events []api.Event) (position api.Position) {
 		position = max(position, events[index].Position)
 	}
 	return position
-}
-
-// BriefStatus implements Backend.
-func (s *Service) BriefStatus(context.Context) (api.Status, error) {
-	status := s.config.Store.Status()
-	status.Release, status.Members = s.config.Release, ensureNonNil(status.Members)
-	s.config.Shipper.SetReachability(status.Members)
-	return status, nil
-}
-
-// Status implements api.Store.
-func (s *Service) Status(ctx context.Context) (api.Status, error) {
-	status, err := s.BriefStatus(ctx)
-	status.Mirrors, status.Links = ensureNonNil(s.config.Shipper.Mirrors()), ensureNonNil(s.config.Shipper.Links())
-	status.Placement = s.config.Shipper.Placement()
-	return status, err
-}
-
-// ensureNonNil makes an empty list encode as [] in JSON.
-func ensureNonNil[T any](items []T) []T {
-	if items == nil {
-		return []T{}
-	}
-	return items
 }

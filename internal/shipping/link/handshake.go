@@ -35,6 +35,8 @@ type greeting struct {
 	// Refusal says why the accepting node takes no links.
 	Refusal string `json:"refusal,omitempty"`
 	Serial  uint64 `json:"serial,omitempty"`
+	// HistoryClaim is set by the accepting end.
+	HistoryClaim
 	// Mirrors and DownloadMbitPerSecond are as in the dialing end's plan.Uplink.
 	Mirrors               []string `json:"mirrors,omitempty"`
 	DownloadMbitPerSecond float64  `json:"download_mbit_s,omitempty"`
@@ -69,6 +71,8 @@ type negotiation struct {
 	Format format.Version
 	// Offered is what this end offered.
 	Offered format.Range
+	// Claim is set at the dialing end.
+	Claim HistoryClaim
 }
 
 func newNegotiation(realmFormat format.Version) negotiation {
@@ -79,6 +83,7 @@ func newNegotiation(realmFormat format.Version) negotiation {
 func (n *negotiation) receiveGreeting(reader io.Reader) (greeting, error) {
 	message, err := readGreeting(reader)
 	if err == nil {
+		n.Claim = message.HistoryClaim
 		n.Format, err = n.Offered.Negotiate(message.Formats)
 	}
 	return message, err
@@ -126,6 +131,7 @@ func (a *Attempt) Close() {
 func (a *Attempt) Establish(uplink *plan.Uplink, serial uint64) *Link {
 	link := newLink(a.conns, a.negotiation, true, serial)
 	link.bytesPerSecond = uplink.UploadMbitPerSecond * bytesPerMbit
+	link.sendLimit.Set(link.bytesPerSecond)
 	link.greeting = greeting{Formats: a.Offered, Serial: serial, Mirrors: uplink.Mirrors, DownloadMbitPerSecond: uplink.DownloadMbitPerSecond}
 	return link
 }
@@ -136,6 +142,8 @@ type Acceptor struct {
 	Admit func(realm string) error
 	// RealmFormat returns the local realm's format version.
 	RealmFormat func() format.Version
+	// BuildClaim, if set, describes the local realm's history.
+	BuildClaim func() (HistoryClaim, error)
 	// Serve must Run the link, and return only when it has ended.
 	Serve func(ctx context.Context, link *Link)
 
@@ -173,6 +181,9 @@ func (a *Acceptor) exchangeGreetings(arrived *pendingConn) (greeting, error) {
 	if arrived.index == plan.ControlConnection {
 		reply := greeting{Formats: arrived.negotiation.Offered}
 		refusal := a.Admit(conn.Remote.Realm)
+		if refusal == nil && a.BuildClaim != nil {
+			reply.HistoryClaim, refusal = a.BuildClaim()
+		}
 		if refusal != nil {
 			reply.Refusal = refusal.Error()
 		}
@@ -214,5 +225,6 @@ func (a *Acceptor) pairConn(ctx context.Context, arrived *pendingConn, message g
 	}
 	link := newLink(conns, control.negotiation, false, message.Serial)
 	link.Mirrors, link.bytesPerSecond = message.Mirrors, message.DownloadMbitPerSecond*bytesPerMbit
+	link.sendLimit.Set(link.bytesPerSecond)
 	a.Serve(ctx, link)
 }

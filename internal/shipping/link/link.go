@@ -13,7 +13,6 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/notify"
-	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
 	"github.com/kolvana/realmlog/internal/transport"
 	"github.com/kolvana/realmlog/internal/transport/mux"
@@ -40,8 +39,11 @@ const (
 	kindMove
 	kindTransfer
 	kindHealth
-	// kindDeleted needs format.V2.
 	kindDeleted
+	kindPriority
+	kindFailover
+	kindDirectory
+	kindChunk
 )
 
 var (
@@ -72,33 +74,40 @@ type Link struct {
 	ID     plan.LinkID
 	Remote transport.Identity
 	// Mirrors are the third realms that the other end asked for. They are not yet authorized.
-	Mirrors  []string
-	OpenedAt time.Time
+	Mirrors []string
+	// ExchangeDirectory may be set before Run.
+	ExchangeDirectory DirectoryExchange
 	negotiation
 
-	conns          [plan.ConnectionCount]*transport.Conn
-	greeting       greeting
+	conns    [plan.ConnectionCount]*transport.Conn
+	greeting greeting
+	// bytesPerSecond is the configured value of sendLimit.
 	bytesPerSecond float64
+	sendLimit      mux.SendLimit
 	// control and bulk are set before the first advertisement is.
 	control, bulk *mux.Session
 	advertisement atomic.Pointer[plan.Advertisement]
 	receivedAt    atomic.Pointer[time.Time]
 	health        atomic.Pointer[api.RealmHealth]
 	suspect       atomic.Bool
-	retire        func()
-	retired       chan struct{}
+	// directoryStreamCount is 1 during the directory exchange.
+	directoryStreamCount atomic.Int32
+	// requestedInterval is the Interval of the last advertisement of this end.
+	requestedInterval atomic.Int64
+	retire            func()
+	retired           chan struct{}
 	// deletedReadMutex is held from a request for deleted events until its response has arrived.
 	deletedReadMutex sync.Mutex
 	// deletedReadSlots has an item for each call that holds or awaits deletedReadMutex.
 	deletedReadSlots chan struct{}
+	chunkWindow      chunkWindow
 }
 
 func newLink(conns [plan.ConnectionCount]*transport.Conn, negotiated negotiation, dialed bool, serial uint64) *Link {
 	remote := conns[plan.ControlConnection].Remote
 	link := &Link{ID: plan.LinkID{Realm: remote.Realm, Dialed: dialed, Serial: serial}, Remote: remote, negotiation: negotiated, conns: conns, deletedReadSlots: make(chan struct{}, maxPendingDeletedReads), retired: make(chan struct{})}
 	link.retire = sync.OnceFunc(func() { close(link.retired) })
-	link.OpenedAt = time.Now()
-	link.receivedAt.Store(&link.OpenedAt)
+	link.receivedAt.Store(new(time.Now()))
 	return link
 }
 
@@ -184,7 +193,7 @@ func (l *Link) Run(ctx context.Context, handler Handler) error {
 	l.selectCongestionControl()
 	greetingErr := l.sendGreetings()
 	l.control = mux.NewSession(l.conns[plan.ControlConnection], mux.Options{Dialed: l.ID.Dialed})
-	l.bulk = mux.NewSession(l.conns[plan.BulkConnection], mux.Options{Dialed: l.ID.Dialed, WindowBytes: bulkWindowBytes, BytesPerSecond: l.bytesPerSecond})
+	l.bulk = mux.NewSession(l.conns[plan.BulkConnection], mux.Options{Dialed: l.ID.Dialed, WindowBytes: bulkWindowBytes, SendLimit: &l.sendLimit})
 
 	var running sync.WaitGroup
 	defer running.Wait()
@@ -195,19 +204,24 @@ func (l *Link) Run(ctx context.Context, handler Handler) error {
 	if greetingErr != nil {
 		fail(greetingErr)
 	}
+	gate := l.startDirectory(controlCtx, &running, fail)
 	running.Go(func() {
-		fail(l.control.Serve(controlCtx, map[mux.Kind]mux.Handler{
+		fail(l.control.Serve(controlCtx, gate.delayHandlers(map[mux.Kind]mux.Handler{
+			kindDirectory:      l.newDirectoryServer(gate, fail),
 			kindAdvertisements: func(_ context.Context, stream *mux.Stream) { fail(l.receiveAdvertisements(stream, handler)) },
 			kindForward:        func(ctx context.Context, stream *mux.Stream) { handler.ServeForward(ctx, l, stream) },
+			kindPriority:       l.newPriorityServer(handler),
+			kindFailover:       l.newFailoverServer(handler),
 			kindHealth:         l.receiveHealth,
 			kindMove:           func(_ context.Context, stream *mux.Stream) { l.receiveMove(stream, handler) },
-		}))
+		})))
 	})
 	running.Go(func() {
-		fail(l.bulk.Serve(activeCtx, map[mux.Kind]mux.Handler{
+		fail(l.bulk.Serve(activeCtx, gate.delayHandlers(map[mux.Kind]mux.Handler{
 			kindTransfer: func(ctx context.Context, stream *mux.Stream) { handler.ServeTransfer(ctx, l, stream) },
+			kindChunk:    l.newChunkServer(handler),
 			kindDeleted:  func(_ context.Context, stream *mux.Stream) { handler.ServeDeleted(l, stream) },
-		}))
+		})))
 	})
 	advertisementDue := make(chan struct{}, 1)
 	running.Go(func() { fail(l.sendAdvertisements(controlCtx, advertisementDue, handler)) })
@@ -230,22 +244,15 @@ func (l *Link) sendGreetings() (err error) {
 	return err
 }
 
-// scheduleCheck shares the wake-ups of the process for a dialed link. Accepted links are many, so their checks stay spread out.
-func (l *Link) scheduleCheck() <-chan time.Time {
-	if l.ID.Dialed {
-		return notify.AfterTick(plan.LivenessInterval)
-	}
-	return time.After(plan.LivenessInterval)
-}
-
 // monitor sends keepalives until the link must end.
 func (l *Link) monitor(ctx context.Context, advertisementDue chan<- struct{}, handler Handler) error {
 	liveness := plan.NewLiveness(time.Now(), l.ID.Dialed)
 	l.control.Ping()
 	sessions := [plan.ConnectionCount]*mux.Session{l.control, l.bulk}
+	var advertisedAt time.Time
 	for {
 		select {
-		case <-l.scheduleCheck():
+		case <-notify.AfterTick(plan.LivenessInterval):
 		case <-l.retired:
 			return ErrRetired
 		case <-ctx.Done():
@@ -270,8 +277,19 @@ func (l *Link) monitor(ctx context.Context, advertisementDue chan<- struct{}, ha
 		if l.suspect.Swap(result.Suspect) != result.Suspect {
 			handler.HandleChange(l)
 		}
-		notify.Signal(advertisementDue)
+		if now.Sub(advertisedAt) >= l.selectAdvertisementInterval()-plan.LivenessInterval/2 {
+			advertisedAt = now
+			notify.Signal(advertisementDue)
+		}
 	}
+}
+
+func (l *Link) selectAdvertisementInterval() time.Duration {
+	interval := time.Duration(l.requestedInterval.Load())
+	if received := l.Advertisement(); received != nil && l.ID.Dialed {
+		interval = received.Interval
+	}
+	return interval
 }
 
 func (l *Link) drainForwards(ctx context.Context) {
@@ -279,12 +297,16 @@ func (l *Link) drainForwards(ctx context.Context) {
 	defer cancel()
 	// The answer of a closed stream may still be queued, so one more interval follows the last.
 	for hasForwards := true; hasForwards && !l.control.IsClosed(); {
-		hasForwards = l.control.StreamCount() > permanentStreamCount
+		hasForwards = l.countTemporaryStreams() > 0
 		if notify.Sleep(ctx, plan.LivenessInterval+l.control.RoundTrip()) != nil {
 			return
 		}
-		hasForwards = hasForwards || l.control.StreamCount() > permanentStreamCount
+		hasForwards = hasForwards || l.countTemporaryStreams() > 0
 	}
+}
+
+func (l *Link) countTemporaryStreams() int {
+	return l.control.StreamCount() - permanentStreamCount - int(l.directoryStreamCount.Load())
 }
 
 func (l *Link) sendAdvertisements(ctx context.Context, due <-chan struct{}, handler Handler) error {
@@ -297,7 +319,8 @@ func (l *Link) sendAdvertisements(ctx context.Context, due <-chan struct{}, hand
 	var sentIncarnation string
 	for {
 		advertisement := handler.Advertise(l)
-		if l.Format >= format.V2 && advertisement.Incarnation == sentIncarnation {
+		l.requestedInterval.Store(int64(advertisement.Interval))
+		if advertisement.Incarnation == sentIncarnation {
 			// It would be half of each message, of which a live link sends four per second.
 			advertisement.Incarnation = ""
 		}

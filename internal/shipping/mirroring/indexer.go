@@ -15,29 +15,29 @@ const (
 	indexCopyInterval = 200 * time.Millisecond
 	// indexStepBlocks take about 4 ms.
 	indexStepBlocks = 16
-	// maxUnindexedEvents of one mirror take about half a second, which bounds the wait of a read by stream.
-	maxUnindexedEvents = 1 << 20
 )
 
 // runIndexer indexes a backlog after it is stored. Storing, copying and replay by position do
 // not wait for it. A read that needs the index builds what it lacks, so no result depends on it.
 func (m *Mirror) runIndexer(ctx context.Context) {
-	for notify.WaitForSignal(ctx, m.indexDue) {
-		// The last round follows the end of AwaitsIndex. It leaves what the primary has not written to a file.
-		for m.AwaitsIndex.Load() && notify.Sleep(ctx, indexCopyInterval) == nil {
-			m.copyIndexRuns(ctx)
-		}
-		log, err := m.set.store.MirrorLog(m.Origin)
-		if err != nil {
-			continue
-		}
-		_ = m.set.store.Scheduler().Run(ctx, background.Indexing, func() (int, error) {
-			if indexBlocks(log) {
-				notify.Signal(m.indexDue)
-			}
-			return 0, nil
-		})
+	// The last round follows the end of AwaitsIndex. It leaves what the primary has not written to a file.
+	for m.AwaitsIndex.Load() && notify.Sleep(ctx, indexCopyInterval) == nil {
+		m.copyIndexRuns(ctx)
 	}
+	log, err := m.set.store.MirrorLog(m.Origin)
+	if err != nil {
+		return
+	}
+	_ = m.set.store.Scheduler().Run(ctx, background.Indexing, func() (int, error) {
+		if indexBlocks(log) {
+			m.requestIndexing()
+		}
+		return 0, nil
+	})
+}
+
+func (m *Mirror) requestIndexing() {
+	m.indexerTask.request(m.lifetime, m.set.config.Tasks, m.runIndexer)
 }
 
 func indexBlocks(log *indexedlog.Log) (hasMore bool) {
@@ -60,24 +60,4 @@ func (m *Mirror) copyIndexRuns(ctx context.Context) {
 			return
 		}
 	}
-}
-
-// mirrorSink leaves the indexing of a backlog to runIndexer, unless that is too far behind.
-type mirrorSink struct {
-	*indexedlog.Log
-	mirror *Mirror
-}
-
-func (s mirrorSink) AppendBlock(raw []byte, verifyChain bool) error {
-	s.mirror.writeStart.Store(new(time.Now()))
-	defer s.mirror.writeStart.Store(nil)
-	switch unindexedCount := s.CountUnindexed(); {
-	case s.mirror.AwaitsIndex.Load():
-	case unindexedCount > maxUnindexedEvents:
-		indexBlocks(s.Log)
-	case unindexedCount == 0 && !s.mirror.HasBacklog.Load():
-		return s.Log.AppendBlock(raw, verifyChain)
-	}
-	defer notify.Signal(s.mirror.indexDue)
-	return s.AppendUnindexed(raw, verifyChain)
 }

@@ -1,6 +1,8 @@
 package mirroring
 
 import (
+	"context"
+	"sync"
 	"testing"
 	"time"
 
@@ -21,7 +23,9 @@ func TestWriterIndexesOnlyTheExcessOfABacklog(t *testing.T) {
 	log, err := indexedlog.Open(vfs.NewMemory(), "/log", indexedlog.Options{})
 	require.NoError(t, err)
 	defer log.Close()
-	sink := mirrorSink{Log: log, mirror: &Mirror{Mirror: new(replica.Mirror)}}
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+	sink := mirrorSink{Log: log, mirror: &Mirror{set: &Set{config: Config{Tasks: new(sync.WaitGroup)}}, Mirror: new(replica.Mirror), lifetime: stopped}}
 	sink.mirror.HasBacklog.Store(true)
 
 	events := make([]api.Event, batchEvents)
@@ -41,4 +45,5 @@ func TestWriterIndexesOnlyTheExcessOfABacklog(t *testing.T) {
 		require.NoError(t, sink.AppendBlock(block, false))
 		require.InDelta(t, min(int(sink.End()), maxUnindexedEvents), sink.CountUnindexed(), tolerance)
 	}
+	require.InDelta(t, sink.mirror.set.load.peerBytes.Load()/int64(sink.End()), sink.mirror.BytesPerEvent.Load(), 1)
 }

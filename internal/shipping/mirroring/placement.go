@@ -3,10 +3,19 @@ package mirroring
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kolvana/realmlog/internal/shipping/replica"
 	"github.com/kolvana/realmlog/internal/store/machine"
+)
+
+// Each change reads a block from a peer, so a long list is divided into concurrent commits.
+const (
+	minChangesPerCommit  = 4
+	maxConcurrentCommits = 16
 )
 
 // proposeCopysets commits, on the leader, the nodes of new segments.
@@ -18,7 +27,11 @@ func (s *Set) proposeCopysets(ctx context.Context) {
 }
 
 func (s *Set) commitCopysetChanges(ctx context.Context, changes []machine.CopysetChange) error {
-	err := s.store.CommitCopysetChanges(ctx, changes)
+	var commits errgroup.Group
+	for chunk := range slices.Chunk(changes, max(minChangesPerCommit, len(changes)/maxConcurrentCommits+1)) {
+		commits.Go(func() error { return s.store.CommitCopysetChanges(ctx, chunk) })
+	}
+	err := commits.Wait()
 	for _, change := range changes {
 		if current := replica.ReadOrigin(s.store, change.Origin).Placement; current.Epoch > change.Epoch {
 			slog.Info("a mirror continues on other nodes", "origin", change.Origin, "after", current.Target().After.Position, "nodes", current.Target().Nodes)

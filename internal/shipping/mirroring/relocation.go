@@ -19,6 +19,8 @@ import (
 const (
 	relocationInterval = 250 * time.Millisecond
 	deletionInterval   = 2 * time.Second
+	// relocationTimePerOrigin extends relocationInterval, because a search visits every origin.
+	relocationTimePerOrigin = 2 * time.Millisecond
 )
 
 // relocateSegments takes over segments from other nodes, and deletes those that others have taken over.
@@ -43,7 +45,7 @@ func (s *Set) relocateSegments(ctx context.Context) {
 			deletion.Do(func() { s.deleteSurplus(ctx) })
 		}
 		if !hasWorked || err != nil {
-			_ = notify.Sleep(ctx, relocationInterval)
+			_ = notify.Sleep(ctx, max(relocationInterval, relocationTimePerOrigin*time.Duration(len(s.config.LoadView().Local.Mirrors))))
 		}
 	}
 }
@@ -58,7 +60,7 @@ func (s *Set) deleteSurplus(ctx context.Context) {
 }
 
 func (s *Set) hasPlacedMirrors() bool {
-	return slices.ContainsFunc(s.store.View().Histories(), func(history machine.History) bool { return history.Placement.IsPlaced() })
+	return slices.ContainsFunc(s.store.View().Histories(), func(history *machine.History) bool { return history.Placement.IsPlaced() })
 }
 
 // drainMember moves all segments off the member name. That continues if it

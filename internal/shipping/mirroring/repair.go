@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/kolvana/realmlog/internal/export"
-	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/log/eventlog"
 	"github.com/kolvana/realmlog/internal/log/indexedlog"
 	"github.com/kolvana/realmlog/internal/log/transfer"
@@ -23,15 +22,14 @@ func (s *Set) repairOverLinks(ctx context.Context, origin string, log *indexedlo
 		if carried.Node != s.config.Node {
 			source.Carrier = carried.Node
 		}
-		isUsable := source.Carrier == "" || s.store.FormatVersion() >= format.V2
-		if !isUsable || !slices.ContainsFunc(carried.Offers, func(offer plan.Offer) bool { return offer.Origin == origin }) {
+		if !slices.ContainsFunc(carried.Offers, func(offer plan.Offer) bool { return offer.Origin == origin }) {
 			continue
 		}
 		conn, err := s.openLinkTransfer(ctx, source, newFenceCheck(replica.ReadOrigin(s.store, origin)))
 		if err == nil {
 			err = transfer.Repair(ctx, conn, origin, log.EventLog(), damaged)
 		}
-		if err != nil && carried.Format >= format.V2 && s.config.Policy.IsUpstream(origin) {
+		if err != nil && s.config.Policy.IsUpstream(origin) {
 			err = s.repairFiltered(ctx, source, origin, export.NewLog(origin, log), damaged)
 		}
 		if err == nil {

@@ -4,30 +4,21 @@ package mirroring
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/memory"
 	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/shipping/link"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
 	"github.com/kolvana/realmlog/internal/shipping/replica"
 	"github.com/kolvana/realmlog/internal/store"
 	"github.com/kolvana/realmlog/internal/transport"
-)
-
-const (
-	// syncConcurrency lets the file system commit the syncs of a round together.
-	syncConcurrency = 8
-	// A round lasts at least minSyncRound, and syncRoundPerMirror for each mirror in
-	// it. That leaves the disk to the WAL however many origins are live.
-	minSyncRound       = 15 * time.Millisecond
-	syncRoundPerMirror = time.Millisecond
 )
 
 // Config connects a Set to the coordinator, the peers and the links of its node.
@@ -46,30 +37,40 @@ type Config struct {
 	Tasks    *sync.WaitGroup
 	Peers    transport.Network
 	DialPeer func(ctx context.Context, name string, channel transport.Channel) (*transport.Conn, error)
+	// CommitAtLeader calls store.Store.CommitWatermarksInGroup on the leader.
+	CommitAtLeader func(ctx context.Context, command []byte) error
 	// FindLink returns nil unless this node carries the link.
 	FindLink func(plan.LinkID) *link.Link
 }
 
 // Set has the mirrors of a node, which are never removed. Methods are safe for concurrent use.
 type Set struct {
-	config     Config
-	store      *store.Store
-	membership membershipState
-	syncDue    chan struct{}
-	mutex      sync.Mutex
-	byOrigin   map[string]*Mirror
-	// sorted is replaced, never modified.
-	sorted []*Mirror
-	// nextBacklogIndex is where runSyncs continues its search for a mirror with a backlog.
-	nextBacklogIndex int
+	config       Config
+	store        *store.Store
+	membership   membershipState
+	journalSyncs *syncQueue
+	fileSyncs    *syncQueue
+	disk         diskHealth
+	load         loadCounters
+	mutex        sync.Mutex
+	byOrigin     map[string]*Mirror
+	// sorted is never modified. It is nil after an addition.
+	sorted        []*Mirror
+	markedOrigins notify.Queue[string]
+	// The candidates are the mirrors that a step has visited since the last search for a proposal.
+	watermarkCandidates, acceptanceCandidates notify.Queue[*Mirror]
 	// lanBytes is transfer.FetchOptions.LANBytes.
-	lanBytes atomic.Int64
+	lanBytes       atomic.Int64
+	packing        packingSlots
+	linkEventCount atomic.Uint64
 }
 
 // NewSet registers its handler with config.Peers, and its repair over links with config.Store.
 func NewSet(config Config) *Set {
-	s := &Set{config: config, store: config.Store, syncDue: make(chan struct{}, 1), byOrigin: map[string]*Mirror{}}
+	s := &Set{config: config, store: config.Store, journalSyncs: newSyncQueue(), fileSyncs: newSyncQueue(), byOrigin: map[string]*Mirror{}}
+	s.packing = newPackingSlots(memory.ComputeLinkBytes())
 	s.store.SetLinkRepair(s.repairOverLinks)
+	s.store.SetLinkedSources(store.LinkedSources{Read: s.readLinked, ListDeletedPrefixes: s.listDeletedPrefixes})
 	config.Peers.Handle(proxyChannel, s.serveProxy)
 	return s
 }
@@ -89,20 +90,30 @@ func (s *Set) AddOrigin(origin string) {
 	if s.byOrigin[origin] != nil || origin == s.config.Policy.Realm || api.ValidateRealm(origin) != nil {
 		return
 	}
-	s.store.DeclareOrigin(origin)
-	s.byOrigin[origin] = &Mirror{Mirror: replica.NewMirror(s.store, origin), set: s, indexDue: make(chan struct{}, 1)}
-	s.sorted = append(slices.Clip(s.sorted), s.byOrigin[origin])
-	slices.SortFunc(s.sorted, func(a, b *Mirror) int { return strings.Compare(a.Origin, b.Origin) })
+	// The entry of a standby only tracks its link.
+	if !s.config.Policy.IsOwnStandby(origin) {
+		s.store.DeclareOrigin(origin)
+	}
+	s.byOrigin[origin] = &Mirror{Mirror: replica.NewMirror(s.store, origin), set: s}
+	s.sorted = nil
+	s.MarkOrigin(origin)
 }
 
-// AddCommittedOrigins calls AddOrigin for each origin in the store's state, and returns them.
-func (s *Set) AddCommittedOrigins() []plan.Origin {
-	origins := replica.ListOrigins(s.store)
-	for _, origin := range origins {
-		s.AddOrigin(origin.Realm)
+// AddCommittedOrigins calls AddOrigin for each origin in the store's state.
+func (s *Set) AddCommittedOrigins() {
+	for _, history := range s.store.View().Histories() {
+		s.AddOrigin(history.Realm)
 	}
-	return origins
 }
+
+// MarkOrigin requests a step that visits origin, whose mirror or links have changed.
+func (s *Set) MarkOrigin(origin string) {
+	s.markedOrigins.Add(origin)
+	s.config.RequestStep()
+}
+
+// TakeMarkedOrigins returns the arguments of MarkOrigin since the last call.
+func (s *Set) TakeMarkedOrigins() []string { return s.markedOrigins.TakeAll() }
 
 // FindMirror returns the mirror of origin, or nil.
 func (s *Set) FindMirror(origin string) *Mirror {
@@ -111,76 +122,54 @@ func (s *Set) FindMirror(origin string) *Mirror {
 	return s.byOrigin[origin]
 }
 
+// CountLinkEvents returns the count of positions that this node has received from other realms, with repeats.
+func (s *Set) CountLinkEvents() uint64 { return s.linkEventCount.Load() }
+
+func (s *Set) countMirrors() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.byOrigin)
+}
+
 // List returns the mirrors sorted by origin.
 func (s *Set) List() []*Mirror {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.sorted == nil {
+		s.sorted = slices.SortedFunc(maps.Values(s.byOrigin), func(a, b *Mirror) int { return strings.Compare(a.Origin, b.Origin) })
+	}
 	return s.sorted
 }
 
-// AssignSources selects the source of each mirror in view. Unless enabled, it stops the copying.
-func (s *Set) AssignSources(now time.Time, view *plan.View, enabled bool) {
-	for _, mirror := range s.List() {
-		mirror.assignSource(now, view, enabled)
-	}
-}
-
-// StartWriters starts the writer and the indexer of each new mirror.
-func (s *Set) StartWriters(ctx context.Context) {
-	for _, mirror := range s.List() {
-		mirror.started.Do(func() {
-			s.config.Tasks.Go(func() { (&writer{Mirror: mirror}).run(ctx) })
-			s.config.Tasks.Go(func() { mirror.runIndexer(ctx) })
-		})
-	}
-}
-
-// BuildReports returns the report of each mirror, sorted by origin.
-func (s *Set) BuildReports() []plan.MirrorReport {
-	mirrors := s.List()
-	reports := make([]plan.MirrorReport, len(mirrors))
-	for index, mirror := range mirrors {
-		reports[index] = mirror.buildReport()
-	}
-	return reports
-}
-
-// selectDueMirrors returns the mirrors of the next sync round: all that are current,
-// and of those with a backlog only the next in round-robin order, which spreads their cost evenly.
-func (s *Set) selectDueMirrors(now time.Time) (due []*Mirror) {
-	mirrors, firstIndex, includesBacklog := s.List(), s.nextBacklogIndex, false
-	for offset := range mirrors {
-		index := (firstIndex + offset) % len(mirrors)
-		switch mirror := mirrors[index]; {
-		case !mirror.NeedsSync(now):
-		case !mirror.HasBacklog.Load():
-			due = append(due, mirror)
-		case includesBacklog:
-			mirror.requestSync()
-		default:
-			due, includesBacklog, s.nextBacklogIndex = append(due, mirror), true, index+1
+// StepMirrors acts on view for the mirrors of dirty. Config.LoadView must return that view already.
+func (s *Set) StepMirrors(ctx context.Context, now time.Time, view *plan.View, dirty []plan.Origin, isConfirmed bool) {
+	isEnabled := isConfirmed && !s.store.DiskFull()
+	var held []*Mirror
+	for _, origin := range dirty {
+		mirror := s.FindMirror(origin.Realm)
+		if mirror == nil {
+			continue
+		}
+		if isConfirmed && mirror.lifetime == nil {
+			mirror.lifetime = ctx
+			mirror.interruptWriter()
+		}
+		mirror.assignSource(now, view, isEnabled)
+		if origin.Placement.Target().Nodes.Includes(s.config.Node) {
+			held = append(held, mirror)
 		}
 	}
-	return due
+	s.watermarkCandidates.Add(held...)
+	s.acceptanceCandidates.Add(held...)
 }
 
-// runSyncs syncs, in rounds, all mirrors that have grown. A failed sync is never retried.
-func (s *Set) runSyncs(ctx context.Context) error {
-	for notify.WaitForSignal(ctx, s.syncDue) {
-		var round errgroup.Group
-		round.SetLimit(syncConcurrency)
-		start, duration := time.Now(), time.Duration(0)
-		for _, mirror := range s.selectDueMirrors(start) {
-			round.Go(mirror.syncLog)
-			duration += syncRoundPerMirror
-		}
-		if err := round.Wait(); err != nil && ctx.Err() == nil {
-			return err
-		}
-		if duration > 0 {
-			s.config.RequestStep()
-		}
-		_ = notify.Sleep(ctx, max(minSyncRound, duration)-time.Since(start))
+// BuildReport returns the report on the mirror of origin, and false if there is none.
+func (s *Set) BuildReport(origin string) (plan.MirrorReport, bool) {
+	if mirror := s.FindMirror(origin); mirror != nil {
+		return mirror.buildReport(), true
 	}
-	return nil
+	return plan.MirrorReport{}, false
 }
+
+// markChanged follows each change of what the mirror reports, or of the sources that it may use.
+func (m *Mirror) markChanged() { m.set.MarkOrigin(m.Origin) }

@@ -50,12 +50,12 @@ func TestLinkOfANodeThatHearsNoMajorityDisplacesNoOther(t *testing.T) {
 }
 
 func TestPaddedGossipExceedsAnEthernetFrameAndDecodesUnchanged(t *testing.T) {
-	for _, version := range []format.Version{format.V1, format.V2} {
+	for _, version := range []format.Version{format.Oldest, format.Newest} {
 		message := sampleGossip.Encode(version)
 		expected, err := DecodeGossip(message)
 		require.NoError(t, err)
 		padded := PadGossip(message, minPaddedBytes)
-		require.Equal(t, version >= format.V2, len(padded) >= 2000)
+		require.GreaterOrEqual(t, len(padded), 2000)
 		require.Equal(t, sampleGossip.Encode(version), message)
 		actual, err := DecodeGossip(padded)
 		require.NoError(t, err)

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// DefaultMinPlacedEvents is the length from which a mirror is placed in a realm without storage nodes.
+	// DefaultMinPlacedEvents is the length from which a mirror is placed in a small fleet without storage nodes.
 	// A shorter one costs little, and on all nodes it stays readable on any survivor.
 	DefaultMinPlacedEvents = 1 << 18
 	// BacklogSyncInterval separates the syncs of a mirror with a backlog. Each also decodes and hashes a block.
@@ -21,9 +21,8 @@ const (
 	slowNodeTime   = 30 * time.Second
 	// While backlogs arrive, it is avoided for maxSlowNodeTime. It would return as a primary, whose sync lag is always zero.
 	maxSlowNodeTime = 5 * time.Minute
-	// A backlog of minMovedEvents is worth a move to a less busy node, once per minMoveInterval.
-	minMovedEvents  = 500_000
-	minMoveInterval = 3 * time.Second
+	// A backlog of minMovedEvents is worth a move of its link.
+	minMovedEvents = 500_000
 	// settleTime is the age from which a copyset without a backlog moves to less loaded nodes, such as new ones.
 	settleTime = 30 * time.Second
 )
@@ -33,7 +32,9 @@ type nodeRank int
 
 const (
 	rankPreferred nodeRank = iota
-	// rankReserved is that of the leader, and of all voters if there are as many storage nodes.
+	// rankSpared is that of a voter if there are as many storage nodes. It takes only the backlogs that those would delay.
+	rankSpared
+	// rankReserved is that of the leader, and of an ineligible node of a large fleet.
 	rankReserved
 	rankSlow
 	rankUnusable
@@ -61,11 +62,17 @@ type CopysetChoice struct {
 type CopysetPlanner struct {
 	// MinPlacedEvents is 0 for DefaultMinPlacedEvents.
 	MinPlacedEvents api.Position
+	// MinStripedEvents, unless it is 0, replaces the count of pending events above which a mirror is striped.
+	MinStripedEvents api.Position
 
 	probes    map[string]*syncProbe
 	lagProbes map[string]lagProbe
 	// slowAt has the last time at which each avoided node was slow, and usableAt at which each node was usable and not impaired.
 	slowAt, usableAt map[string]time.Time
+	outliers         outlierDetector
+	// eligibleAt has the last time at which each node was eligible, and outlierAt at which it was an outlier.
+	eligibleAt, outlierAt map[string]time.Time
+	stripedAt             time.Time
 }
 
 // syncProbe times the nodes of one copyset.
@@ -76,6 +83,10 @@ type syncProbe struct {
 	position     api.Position
 	positionTime time.Time
 	hadBacklog   bool
+	// isActive is true if position exceeds that of the previous probe.
+	isActive bool
+	// faultTime is since when a node of a backlog in a large fleet has been due for replacement, or zero.
+	faultTime time.Time
 }
 
 // copysetRound is one call of CopysetPlanner.Step.
@@ -87,7 +98,11 @@ type copysetRound struct {
 	ring  []*candidate
 	nodes map[string]*candidate
 	// areAllHealthy is true if no member is unusable or slow.
-	areAllHealthy bool
+	areAllHealthy    bool
+	hasSaturatedNode bool
+	pendingCounts    map[string]api.Position
+	// optionalMoveCount counts the choices that only even out the live load.
+	optionalMoveCount int
 }
 
 type candidate struct {
@@ -95,6 +110,8 @@ type candidate struct {
 	rank nodeRank
 	// copyCount counts the node's open segments, primaryCount those of which it is the primary, and backlogCount those of them with a backlog.
 	copyCount, primaryCount, backlogCount int
+	// weight is what a segment adds to copyCount and primaryCount.
+	weight int
 }
 
 // Step returns the changes that are due. The caller commits them before the next call.
@@ -102,12 +119,15 @@ func (p *CopysetPlanner) Step(now time.Time, view *View, realm RealmState) (choi
 	if p.probes == nil {
 		p.probes, p.slowAt, p.usableAt = map[string]*syncProbe{}, map[string]time.Time{}, map[string]time.Time{}
 		p.lagProbes = map[string]lagProbe{}
+		p.eligibleAt = map[string]time.Time{}
+		p.outlierAt = map[string]time.Time{}
 	}
-	r := &copysetRound{CopysetPlanner: p, now: now, view: view, nodes: map[string]*candidate{}}
+	r := &copysetRound{CopysetPlanner: p, now: now, view: view, nodes: map[string]*candidate{}, pendingCounts: make(map[string]api.Position, len(realm.Origins))}
 	r.expireSlowNodes(realm.Origins)
 	for _, origin := range realm.Origins {
 		r.detectSlowNodes(origin)
 	}
+	r.avoidOutliers(realm.Members)
 	r.rankMembers(realm)
 	for _, origin := range realm.Origins {
 		r.countLoad(origin, origin.Placement.Target().Nodes, 1)
@@ -121,7 +141,10 @@ func (p *CopysetPlanner) Step(now time.Time, view *View, realm RealmState) (choi
 			choices = append(choices, CopysetChoice{Origin: origin, Nodes: nodes})
 		}
 	}
-	return choices
+	if len(r.ring) <= placement.CopyCount {
+		return choices
+	}
+	return append(choices, r.stripeBacklogs(realm.Origins, choices)...)
 }
 
 func (r *copysetRound) detectSlowNodes(origin Origin) {
@@ -130,33 +153,49 @@ func (r *copysetRound) detectSlowNodes(origin Origin) {
 		probe = &syncProbe{epoch: origin.Placement.Epoch, epochTime: r.now}
 		r.probes[origin.Realm] = probe
 	}
+	if len(origin.Placement.Target().Nodes) == 0 {
+		return
+	}
 	timeout := syncLagTimeout
 	if probe.hadBacklog || r.countPendingEvents(origin) > minBacklogEvents {
 		timeout += BacklogSyncInterval
 		// The remaining nodes are busier for each one that is avoided, and the leader would be the next replacement.
 		timeout *= time.Duration(1 + 2*len(r.slowAt))
 	}
+	if r.view.IsLargeFleet() {
+		// The leader hears of progress only with each flush.
+		timeout += ReportInterval
+	}
 	var highest api.Position
-	isOverdue, isReached := r.now.Sub(probe.positionTime) > timeout, true
-	for _, node := range origin.Placement.Target().Nodes {
-		report := r.view.FindReport(node)
-		if report == nil {
-			continue
-		}
+	var lateNodes []string
+	for report := range r.view.selectTargetReports(origin) {
 		durable := report.findTargetCopy(origin).Durable.Position
-		highest, isReached = max(highest, durable), isReached && durable >= probe.position
-		if isOverdue && durable < probe.position {
-			r.slowAt[node] = r.now
+		highest = max(highest, durable)
+		if durable < probe.position {
+			lateNodes = append(lateNodes, report.Node)
 		}
 	}
-	if isReached || isOverdue {
-		probe.position, probe.positionTime, probe.hadBacklog = highest, r.now, r.countPendingEvents(origin) > minBacklogEvents
+	if len(lateNodes) > 0 && r.now.Sub(probe.positionTime) <= timeout {
+		return
 	}
+	// The primary is never late, because its followers copy from it.
+	for index, node := range origin.Placement.Target().Nodes {
+		switch isLate := slices.Contains(lateNodes, node); {
+		case !r.view.IsLargeFleet() && isLate:
+			r.slowAt[node] = r.now
+		case r.view.IsLargeFleet() && index > 0 && (isLate || probe.isActive):
+			r.outliers.recordProbe(node, isLate)
+		}
+	}
+	probe.isActive = highest > probe.position
+	probe.position, probe.positionTime, probe.hadBacklog = highest, r.now, r.countPendingEvents(origin) > minBacklogEvents
 }
 
 func (r *copysetRound) expireSlowNodes(origins []Origin) {
 	duration := slowNodeTime
-	if slices.ContainsFunc(origins, func(origin Origin) bool { return r.countPendingEvents(origin) >= minMovedEvents }) {
+	if r.view.IsLargeFleet() {
+		duration = outlierTime
+	} else if slices.ContainsFunc(origins, func(origin Origin) bool { return r.countPendingEvents(origin) >= minMovedEvents }) {
 		duration = maxSlowNodeTime
 	}
 	maps.DeleteFunc(r.slowAt, func(_ string, slowAt time.Time) bool { return r.now.Sub(slowAt) >= duration })
@@ -166,6 +205,7 @@ func (r *copysetRound) rankMembers(realm RealmState) {
 	storageSurplus := 0
 	for _, member := range realm.Members {
 		node := &candidate{name: member.Name, rank: r.rankHealth(member.Name, realm.Epochs[member.Name])}
+		r.weighCandidate(node)
 		r.nodes[member.Name], r.ring = node, append(r.ring, node)
 		if !member.Storage {
 			storageSurplus--
@@ -174,10 +214,13 @@ func (r *copysetRound) rankMembers(realm RealmState) {
 		}
 	}
 	for _, member := range realm.Members {
-		if member.Name == r.view.Local.Node || !member.Storage && storageSurplus >= 0 {
-			r.nodes[member.Name].rank = max(r.nodes[member.Name].rank, rankReserved)
+		if node := r.nodes[member.Name]; member.Name == r.view.Local.Node {
+			node.rank = max(node.rank, rankReserved)
+		} else if !member.Storage && storageSurplus >= 0 {
+			node.rank = max(node.rank, rankSpared)
 		}
 	}
+	r.hasSaturatedNode = slices.ContainsFunc(r.view.Reports, func(report *Report) bool { return report.Load.isSaturated() })
 	r.areAllHealthy = !slices.ContainsFunc(r.ring, func(node *candidate) bool { return node.rank >= rankSlow })
 	slices.SortFunc(r.ring, func(a, b *candidate) int { return cmp.Compare(a.name, b.name) })
 }
@@ -196,19 +239,30 @@ func (r *copysetRound) rankHealth(node string, bootEpoch uint64) nodeRank {
 	switch {
 	case !isUsable:
 		return rankUnusable
-	case !r.view.FindReport(node).Eligible || !r.slowAt[node].IsZero():
+	case !r.slowAt[node].IsZero() || !r.view.FindReport(node).Eligible && !r.view.IsLargeFleet():
 		return rankSlow
+	case !r.view.FindReport(node).Eligible:
+		return rankReserved
 	}
 	return rankPreferred
 }
 
-// countPendingEvents returns how many events of origin await a watermark.
+// countPendingEvents is that of the view, computed once.
 func (r *copysetRound) countPendingEvents(origin Origin) api.Position {
-	end := max(origin.Watermark.Position, r.view.FindOfferedEnd(origin.Realm))
-	for _, report := range r.view.Reports {
-		end = max(end, report.findCopy(origin).Durable.Position)
+	count, isKnown := r.pendingCounts[origin.Realm]
+	if !isKnown {
+		count = r.view.countPendingEvents(origin)
+		r.pendingCounts[origin.Realm] = count
 	}
-	return end - origin.Watermark.Position
+	return count
+}
+
+// hasCountedBacklog is false for the short backlogs of a large fleet, which even out by their number.
+func (r *copysetRound) hasCountedBacklog(origin Origin) bool {
+	if r.view.IsLargeFleet() {
+		return r.countPendingEvents(origin) >= minMovedEvents
+	}
+	return r.countPendingEvents(origin) > minBacklogEvents
 }
 
 func (r *copysetRound) countLoad(origin Origin, nodes placement.Copyset, increment int) {
@@ -217,11 +271,11 @@ func (r *copysetRound) countLoad(origin Origin, nodes placement.Copyset, increme
 		if node == nil {
 			continue
 		}
-		node.copyCount += increment
+		node.copyCount += increment * node.weight
 		if index == 0 {
-			node.primaryCount += increment
+			node.primaryCount += increment * node.weight
 		}
-		if index == 0 && r.countPendingEvents(origin) > minBacklogEvents {
+		if index == 0 && r.hasCountedBacklog(origin) {
 			node.backlogCount += increment
 		}
 	}
@@ -234,21 +288,22 @@ func (r *copysetRound) chooseNodes(origin Origin, hasStorageNodes bool) placemen
 	case len(r.ring) <= placement.CopyCount:
 		// A copyset would wait for every member.
 		return nil
+	case len(current) > 0 && r.view.IsLargeFleet():
+		return r.chooseInLargeFleet(origin, age)
 	case len(current) > 0:
-		isMovable := pendingCount >= minMovedEvents && age >= minMoveInterval
 		isSettled := pendingCount <= minBacklogEvents && age >= settleTime && r.areAllHealthy
-		nodes := r.replaceNodes(origin, isMovable || isSettled, pendingCount > 0 || origin.Placement.Next != nil)
+		nodes := r.replaceNodes(origin, isSettled, pendingCount > 0 || origin.Placement.Next != nil)
 		if isSettled && slices.Equal(nodes, current) && !slices.ContainsFunc(nodes, func(name string) bool { return r.nodes[name] == nil }) {
 			nodes = r.evenOut(nodes)
 		}
 		probe := r.lagProbes[origin.Realm]
 		isLagging := probe.detectGrowingLag(r.now, origin.Watermark.Position, pendingCount)
 		r.lagProbes[origin.Realm] = probe
-		if nodes = r.choosePrimary(origin, nodes, isMovable); isLagging && nodes[0] == current[0] {
+		if nodes = r.choosePrimary(origin, nodes); isLagging && nodes[0] == current[0] {
 			return r.demotePrimary(origin, nodes)
 		}
 		return nodes
-	case hasStorageNodes && (r.areAllHealthy || age >= settleTime) || origin.Watermark.Position+pendingCount >= cmp.Or(r.MinPlacedEvents, DefaultMinPlacedEvents):
+	case (hasStorageNodes || r.view.IsLargeFleet()) && (r.areAllHealthy || age >= settleTime) || origin.Watermark.Position+pendingCount >= cmp.Or(r.MinPlacedEvents, DefaultMinPlacedEvents):
 		return r.chooseFirstCopyset(origin)
 	}
 	return nil
@@ -287,9 +342,20 @@ func comparePrimaryLoads(a, b *candidate) int {
 }
 
 func (r *copysetRound) chooseFirstCopyset(origin Origin) (nodes placement.Copyset) {
-	carrier := r.view.bestOffers[origin.Realm].link.Node
+	carrier := r.view.findBestOffer(origin.Realm).link.Node
 	compare := func(a, b *candidate) int {
-		return cmp.Or(comparePrimaryLoads(a, b), compareBools(b.name == carrier, a.name == carrier))
+		isCarrier := compareBools(b.name == carrier, a.name == carrier)
+		if r.view.IsLargeFleet() && !r.hasCountedBacklog(origin) {
+			// A link on another node than the primary costs a further hop, or a move.
+			countLoad := func(node *candidate) int {
+				if node.name == carrier {
+					return node.primaryCount - r.computeTolerance()
+				}
+				return node.primaryCount
+			}
+			return cmp.Or(countLoad(a)-countLoad(b), isCarrier)
+		}
+		return cmp.Or(comparePrimaryLoads(a, b), isCarrier)
 	}
 	for range placement.CopyCount {
 		node := r.findBestNode(nodes, nodes, compare)
@@ -322,11 +388,11 @@ func (r *copysetRound) replaceNodes(origin Origin, isMovable, isActive bool) pla
 	return nodes
 }
 
-// evenOut replaces the node with the most open segments if another has at least two fewer.
+// evenOut replaces the one of nodes with the most open segments if another has at least two fewer, beyond the tolerance.
 func (r *copysetRound) evenOut(nodes placement.Copyset) placement.Copyset {
 	busiest := r.nodes[slices.MaxFunc(nodes, func(a, b string) int { return compareCopyCounts(r.nodes[a], r.nodes[b]) })]
 	best := r.findBestNode(nodes, nodes, compareCopyCounts)
-	if best == nil || best.rank > busiest.rank || best.copyCount+2 > busiest.copyCount {
+	if best == nil || best.rank > busiest.rank || best.copyCount+2+r.computeTolerance() > busiest.copyCount {
 		return nodes
 	}
 	return nodes.Replace(busiest.name, best.name)
@@ -334,25 +400,23 @@ func (r *copysetRound) evenOut(nodes placement.Copyset) placement.Copyset {
 
 func compareCopyCounts(a, b *candidate) int { return a.copyCount - b.copyCount }
 
-// choosePrimary keeps the primary unless it has left nodes, cannot reach the link, or has two backlogs more than another node.
-func (r *copysetRound) choosePrimary(origin Origin, nodes placement.Copyset, isMovable bool) placement.Copyset {
-	previous, carrier := origin.Placement.Target().Nodes[0], r.view.bestOffers[origin.Realm].link.Node
-	canStay := nodes[0] == previous && r.nodes[previous] != nil && r.canReach(previous, carrier)
+// choosePrimary keeps the primary unless it has left nodes or cannot reach the link.
+func (r *copysetRound) choosePrimary(origin Origin, nodes placement.Copyset) placement.Copyset {
+	previous, carrier := origin.Placement.Target().Nodes[0], r.view.findBestOffer(origin.Realm).link.Node
+	if nodes[0] == previous && r.nodes[previous] != nil && r.canReach(previous, carrier) {
+		return nodes
+	}
 	reachesCarrier := slices.ContainsFunc(nodes, func(name string) bool { return r.canReach(name, carrier) })
 	var excluded []string
 	for _, node := range r.ring {
-		if !isMovable && reachesCarrier && !slices.Contains(nodes, node.name) && node.name != carrier {
+		if reachesCarrier && !slices.Contains(nodes, node.name) && node.name != carrier {
 			excluded = append(excluded, node.name)
 		}
 	}
 	best := r.findBestNode(excluded, append([]string{carrier}, nodes...), func(a, b *candidate) int {
-		isOutside := compareBools(!nodes.Includes(a.name), !nodes.Includes(b.name))
-		if isMovable {
-			return cmp.Or(a.backlogCount-b.backlogCount, isOutside, a.primaryCount-b.primaryCount)
-		}
-		return cmp.Or(isOutside, comparePrimaryLoads(a, b))
+		return cmp.Or(compareBools(!nodes.Includes(a.name), !nodes.Includes(b.name)), comparePrimaryLoads(a, b))
 	})
-	if best == nil || canStay && (!isMovable || best.rank > r.nodes[previous].rank || r.nodes[previous].backlogCount < best.backlogCount+2) {
+	if best == nil {
 		return nodes
 	}
 	followers := slices.Clone(nodes)
@@ -363,7 +427,7 @@ func (r *copysetRound) choosePrimary(origin Origin, nodes placement.Copyset, isM
 // demotePrimary returns nodes with a healthy follower as the primary. A slow primary sets
 // the rate of its whole copyset, so detectSlowNodes can only detect it as a follower.
 func (r *copysetRound) demotePrimary(origin Origin, nodes placement.Copyset) placement.Copyset {
-	others := append([]string{r.view.bestOffers[origin.Realm].link.Node}, nodes...)
+	others := append([]string{r.view.findBestOffer(origin.Realm).link.Node}, nodes...)
 	for index := 1; index < len(nodes); index++ {
 		if r.rankBeside(nodes[index], others) < rankSlow {
 			return slices.Concat(nodes[index:], nodes[:index])

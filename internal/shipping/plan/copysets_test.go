@@ -21,6 +21,10 @@ type plannedRealm struct {
 	// offeredEnds is parallel to Origins.
 	offeredEnds        []api.Position
 	downNode, slowNode string
+	// isOverloaded makes every follower late, and every node ineligible.
+	isOverloaded bool
+	// load is that of every node.
+	load LoadReport
 }
 
 func newPlannedRealm(voterCount, storageCount, originCount int, offeredEnd api.Position) *plannedRealm {
@@ -37,20 +41,24 @@ func newPlannedRealm(voterCount, storageCount, originCount int, offeredEnd api.P
 func (r *plannedRealm) buildView() *View {
 	var reports []*Report
 	for _, member := range r.Members {
-		report := &Report{Node: member.Name, HasQuorum: true, Eligible: true}
+		report := &Report{Node: member.Name, HasQuorum: true, Eligible: !r.isOverloaded, Load: r.load}
 		for _, origin := range r.Origins {
 			mirror := MirrorReport{Origin: origin.Realm, Epoch: origin.Placement.Epoch, Durable: origin.Watermark}
-			if r.slowNode != "" && member.Name != r.slowNode {
+			isPrimary := slices.Index(origin.Placement.Target().Nodes, member.Name) == 0
+			if r.slowNode != "" && member.Name != r.slowNode || r.isOverloaded && isPrimary {
 				mirror.Durable.Position++
 			}
-			report.Mirrors = append(report.Mirrors, mirror)
+			report.Mirrors = append(report.Mirrors, &mirror)
 		}
 		if member.Name != r.downNode {
 			reports = append(reports, report)
 		}
 	}
 	for index, origin := range r.Origins {
-		reports[0].Links = append(reports[0].Links, LinkReport{Open: true, Offers: []Offer{{Origin: origin.Realm, End: r.offeredEnds[index], Distance: 1}}})
+		reports[0].Links = append(reports[0].Links, &LinkReport{Open: true, Offers: []Offer{{Origin: origin.Realm, End: r.offeredEnds[index], Distance: 1}}})
+	}
+	for _, report := range reports {
+		report.InheritMirrors(&Report{}, report.Mirrors)
 	}
 	return NewView(reports[0], reports[1:])
 }
@@ -134,13 +142,22 @@ func TestIdleMirrorKeepsItsCopysetThroughARestartButNotALoss(t *testing.T) {
 	require.Equal(t, 3, r.runFor(2*time.Second))
 }
 
+var saturatedLoad = LoadReport{BytesPerCoreSecond: 10e6, UsedMillicores: 1000, AllowedMillicores: 1000}
+
 func TestIdleNodesTakeOverTheBacklogsOfALatePrimary(t *testing.T) {
 	r := newPlannedRealm(5, 0, 32, 5e6)
 	r.runFor(10 * time.Second)
 	r.finishBacklogs(func(origin Origin) bool { return origin.Placement.Target().Nodes[0] != "n03" })
-	r.runFor(2 * time.Second)
-	require.Equal(t, map[string]int{"n01": 2, "n02": 2, "n03": 2, "n04": 2}, r.countRoles(1))
-	require.Zero(t, r.runFor(settleTime/2))
+	r.load = saturatedLoad
+	r.runFor(6 * stripeInterval)
+	// The role of a follower is work too, so the counts of primaries need not be equal.
+	for _, member := range r.Members[1:] {
+		require.InDelta(t, 2, r.countRoles(1)[member.Name], 1, member.Name)
+	}
+	// Only the finished mirrors may still move, once they have settled.
+	roleCounts := r.countRoles(3)
+	r.runFor(settleTime)
+	require.Equal(t, roleCounts, r.countRoles(3))
 }
 
 func TestSlowNodeGetsNoBacklogUntilMaxSlowNodeTime(t *testing.T) {
@@ -151,9 +168,14 @@ func TestSlowNodeGetsNoBacklogUntilMaxSlowNodeTime(t *testing.T) {
 	require.Zero(t, r.countRoles(3)["n04"])
 	r.slowNode = "none"
 	require.Zero(t, r.runFor(2*slowNodeTime))
+	r.load = saturatedLoad
+	r.runFor(2 * slowNodeTime)
+	require.Zero(t, r.countRoles(3)["n04"])
 	r.now = r.now.Add(maxSlowNodeTime)
-	r.runFor(time.Second)
-	require.InDelta(t, 10, r.countRoles(1)["n04"], 1)
+	r.runFor(5 * stripeInterval)
+	require.GreaterOrEqual(t, r.countRoles(1)["n04"], 10)
+	require.Less(t, r.countRoles(1)["n04"], 15)
+	require.Zero(t, r.runFor(settleTime))
 }
 
 // runWithRates appends to the first origin and advances its watermark, in events per second.
@@ -190,4 +212,55 @@ func TestSlowLinkRarelyChangesThePrimary(t *testing.T) {
 		r.runFor(time.Second)
 		require.LessOrEqual(t, r.runWithRates(3600, 100, func(string) api.Position { return test.receiveRate }), test.maxChangeCount, name)
 	}
+}
+
+func TestLargeFleetPlacesShortMirrorsAndAvoidsOneSlowNodeButNotAll(t *testing.T) {
+	const originCount = 100
+	r := newPlannedRealm(7, 0, originCount, 1)
+	require.Equal(t, originCount, r.runFor(time.Second))
+
+	r.isOverloaded = true
+	require.Zero(t, r.runFor(20*time.Second))
+
+	r.isOverloaded = false
+	r.slowNode = "n03"
+	heldCount := r.countRoles(3)[r.slowNode]
+	require.Positive(t, heldCount)
+	require.Equal(t, heldCount, r.runFor(15*time.Second))
+	require.Zero(t, r.countRoles(3)[r.slowNode])
+
+	r.slowNode = ""
+	r.downNode = "n05"
+	heldCount = r.countRoles(3)[r.downNode]
+	require.Equal(t, heldCount, r.runFor(time.Second/4))
+}
+
+func TestFormerOutlierGetsHalfItsShareBack(t *testing.T) {
+	r := newPlannedRealm(3, 5, 90, 1)
+	r.runFor(time.Second)
+	r.slowNode = "n05"
+	share := r.countRoles(3)[r.slowNode]
+	r.runFor(15 * time.Second)
+	require.Zero(t, r.countRoles(3)["n05"])
+
+	r.slowNode = ""
+	r.runFor(25 * time.Second)
+	require.InDelta(t, share/2, r.countRoles(3)["n05"], 5)
+	require.Zero(t, r.countRoles(1)["n05"])
+	require.Zero(t, r.runFor(10*time.Second))
+}
+
+func TestLargeFleetSpreadsBacklogsOnlyFromSaturatedNodes(t *testing.T) {
+	r := newPlannedRealm(5, 5, 100, minMovedEvents/2)
+	r.runFor(time.Second)
+	for index, origin := range r.Origins {
+		if origin.Placement.Target().Nodes[0] == "n05" {
+			r.offeredEnds[index] = 10 * minMovedEvents
+		}
+	}
+	require.Zero(t, r.runFor(2*settleTime))
+	primaryCount := r.countRoles(1)["n05"]
+	r.load = saturatedLoad
+	r.runFor(settleTime)
+	require.Less(t, r.countRoles(1)["n05"], primaryCount/2)
 }

@@ -15,8 +15,8 @@ const (
 
 // findBestUplink returns the preferred one of the links that this realm has dialed to realm.
 func (v *View) findBestUplink(realm string) (best CarriedLink, found bool) {
-	for link := range v.Links() {
-		if link.Realm == realm && link.Dialed && (!found || compareLinks(link, best) > 0) {
+	for link := range v.LinksTo(realm) {
+		if link.Dialed && (!found || compareLinks(link, best) > 0) {
 			best, found = link, true
 		}
 	}
@@ -40,7 +40,7 @@ func (v *View) NeedsLink(realm string) bool {
 	return best.Suspect && (v.Local.HasQuorum || best.Degraded)
 }
 
-// hasLongerLogThan reports whether this node has committed events that carrier cannot get without a majority. A report of format.V1 has no OwnEnd.
+// hasLongerLogThan reports whether this node has committed events that carrier cannot get without a majority.
 func (v *View) hasLongerLogThan(carrier *Report) bool {
 	return !v.Local.HasQuorum && !carrier.HasQuorum && carrier.OwnEnd > 0 && carrier.OwnEnd < v.Local.OwnEnd
 }
@@ -66,8 +66,8 @@ func (v *View) NextSerial(realm string, now time.Time) uint64 {
 	if v.IsIsolated() {
 		serial /= 2
 	}
-	for link := range v.Links() {
-		if link.Realm == realm && link.Dialed {
+	for link := range v.LinksTo(realm) {
+		if link.Dialed {
 			serial = max(serial, link.Serial+1)
 		}
 	}

@@ -67,7 +67,7 @@ func TestBalancerSpreadsLinksWithTheFewestMoves(t *testing.T) {
 			_, repeated := balancers[index].Step(startTime, view)
 			require.False(t, repeated, "one move at a time")
 			moves++
-			reports[index].Links = slices.DeleteFunc(reports[index].Links, func(link LinkReport) bool { return link.LinkID == move.Link })
+			reports[index].Links = slices.DeleteFunc(reports[index].Links, func(link *LinkReport) bool { return link.LinkID == move.Link })
 			addLink(view.FindReport(move.Node), move.Link)
 		}
 	}
@@ -117,7 +117,7 @@ func TestRebuildingNodeIsNotCaughtUpMerelyBecauseAForkWasResolved(t *testing.T) 
 		state.Origins = []Origin{{Realm: "site", Generation: 1, Watermark: makeMark(0, sharedEnd)}}
 		health.Update(startTime, state, reports[0], nil)
 		require.False(t, reports[0].CaughtUp)
-		reports[0].Mirrors = []MirrorReport{{Origin: "site", Generation: 1, Durable: makeMark(0, sharedEnd), Verified: sharedEnd}}
+		reports[0].Mirrors = []*MirrorReport{{Origin: "site", Generation: 1, Durable: makeMark(0, sharedEnd), Verified: sharedEnd}}
 		health.Update(startTime, state, reports[0], nil)
 		require.True(t, reports[0].CaughtUp)
 	}

@@ -11,36 +11,35 @@ import (
 	"github.com/kolvana/realmlog/internal/format"
 )
 
-// encoding encodes and decodes the messages of one format version, which is their first byte.
-type encoding struct{ version format.Version }
-
 // Gossip is one message from a node to its peers.
 type Gossip struct {
 	Report
+	// IsDelta is true if Mirrors, Links and RemovedLinks have only the changes since the previous message. It needs format.V3.
+	IsDelta      bool
+	RemovedLinks []LinkID
 	// Contacts is empty in most messages.
 	Contacts ContactLists
 }
 
-// retiredGossipFields is the count of varints with which format.V1 paced a catch-up. With zeros, such a node paces itself.
+// retiredGossipFields is a count of unused varints, which are zero.
 const retiredGossipFields = 5
 
 // Encode returns the wire form of g.
 func (g *Gossip) Encode(version format.Version) []byte {
-	e := encoding{version}
 	buffer := append(make([]byte, 0, 256+64*len(g.Mirrors)), byte(version))
 	buffer = appendNumbers(bincodec.AppendBytes(buffer, g.Node), g.BootEpoch, g.AppliedIndex)
 	buffer = appendFlags(buffer, g.HasQuorum, g.CaughtUp, g.Eligible)
 	buffer = append(buffer, make([]byte, retiredGossipFields)...)
 	buffer = bincodec.AppendList(buffer, g.AnnouncedChanges, bincodec.AppendBytes)
 	buffer = bincodec.AppendList(buffer, g.AdoptedChanges, bincodec.AppendBytes)
-	buffer = bincodec.AppendList(buffer, g.Mirrors, e.appendMirror)
-	buffer = bincodec.AppendList(buffer, g.Links, e.appendLink)
-	return e.appendFields(appendContactLists(buffer, &g.Contacts), g)
+	buffer = bincodec.AppendList(buffer, g.Mirrors, appendMirror)
+	buffer = bincodec.AppendList(buffer, g.Links, appendLink)
+	return appendFields(appendContactLists(buffer, &g.Contacts), g)
 }
 
 // DecodeGossip decodes what Gossip.Encode returned.
 func DecodeGossip(data []byte) (Gossip, error) {
-	return decodeMessage(data, func(e encoding, reader *bincodec.Reader) Gossip {
+	return decodeMessage(data, func(reader *bincodec.Reader) Gossip {
 		gossip := Gossip{
 			Report: Report{
 				Node: reader.Text(), BootEpoch: reader.Uvarint(), AppliedIndex: reader.Uvarint(),
@@ -51,29 +50,28 @@ func DecodeGossip(data []byte) (Gossip, error) {
 			reader.Uvarint()
 		}
 		gossip.AnnouncedChanges, gossip.AdoptedChanges = bincodec.ReadList(reader, (*bincodec.Reader).Text), bincodec.ReadList(reader, (*bincodec.Reader).Text)
-		gossip.Mirrors, gossip.Links, gossip.Contacts = bincodec.ReadList(reader, e.readMirror), bincodec.ReadList(reader, e.readLink), readContactLists(reader)
-		e.readFields(reader, &gossip)
+		gossip.Mirrors, gossip.Links, gossip.Contacts = bincodec.ReadList(reader, readMirror), bincodec.ReadList(reader, readLink), readContactLists(reader)
+		readFields(reader, &gossip)
 		return gossip
 	})
 }
 
 // Encode returns the wire form of a.
 func (a *Advertisement) Encode(version format.Version) []byte {
-	e := encoding{version}
 	buffer := bincodec.AppendBool([]byte{byte(version)}, a.HasQuorum)
 	buffer = binary.AppendUvarint(bincodec.AppendBytes(buffer, a.Incarnation), uint64(a.Confirmed))
-	buffer = bincodec.AppendList(bincodec.AppendList(buffer, a.Offers, e.appendOffer), a.Contacts, appendContact)
-	return e.appendFields(buffer, a)
+	buffer = bincodec.AppendList(bincodec.AppendList(buffer, a.Offers, appendOffer), a.Contacts, appendContact)
+	return appendFields(buffer, a)
 }
 
 // DecodeAdvertisement decodes what Advertisement.Encode returned.
 func DecodeAdvertisement(data []byte) (Advertisement, error) {
-	return decodeMessage(data, func(e encoding, reader *bincodec.Reader) Advertisement {
+	return decodeMessage(data, func(reader *bincodec.Reader) Advertisement {
 		advertisement := Advertisement{
 			HasQuorum: reader.Bool(), Incarnation: reader.Text(), Confirmed: readPosition(reader),
-			Offers: bincodec.ReadList(reader, e.readOffer), Contacts: bincodec.ReadList(reader, readContact),
+			Offers: bincodec.ReadList(reader, readOffer), Contacts: bincodec.ReadList(reader, readContact),
 		}
-		e.readFields(reader, &advertisement)
+		readFields(reader, &advertisement)
 		return advertisement
 	})
 }
@@ -81,15 +79,15 @@ func DecodeAdvertisement(data []byte) (Advertisement, error) {
 // Encode returns the wire form of f.
 func (f *ForwardRequest) Encode(version format.Version) []byte {
 	buffer := bincodec.AppendList([]byte{byte(version)}, f.Path, bincodec.AppendBytes)
-	buffer = encoding{version}.appendFields(appendLinkID(buffer, f.Link), f)
+	buffer = appendFields(appendLinkID(buffer, f.Link), f)
 	return event.EncodeAppends(buffer, f.Appends)
 }
 
 // DecodeForwardRequest decodes what ForwardRequest.Encode returned. The result aliases data.
 func DecodeForwardRequest(data []byte) (ForwardRequest, error) {
-	return decodeMessage(data, func(e encoding, reader *bincodec.Reader) ForwardRequest {
+	return decodeMessage(data, func(reader *bincodec.Reader) ForwardRequest {
 		request := ForwardRequest{Path: bincodec.ReadList(reader, (*bincodec.Reader).Text), Link: readLinkID(reader)}
-		e.readFields(reader, &request)
+		readFields(reader, &request)
 		appends, err := event.DecodeAppends(reader.Raw(reader.Len()), nil)
 		if err != nil || request.Appends != nil && len(request.Appends) != len(appends) {
 			reader.Fail()
@@ -108,7 +106,7 @@ func (c *ContactLists) Encode() []byte { return appendContactLists([]byte{byte(f
 
 // DecodeContactLists decodes what ContactLists.Encode returned.
 func DecodeContactLists(data []byte) (ContactLists, error) {
-	return decodeMessage(data, func(_ encoding, reader *bincodec.Reader) ContactLists { return readContactLists(reader) })
+	return decodeMessage(data, readContactLists)
 }
 
 func appendContactLists(buffer []byte, lists *ContactLists) []byte {
@@ -119,13 +117,14 @@ func readContactLists(reader *bincodec.Reader) ContactLists {
 	return ContactLists{Origins: bincodec.ReadList(reader, readContact), Links: bincodec.ReadList(reader, readContact)}
 }
 
-func decodeMessage[T any](data []byte, readBody func(encoding, *bincodec.Reader) T) (message T, err error) {
+// decodeMessage decodes a message whose first byte is its format version.
+func decodeMessage[T any](data []byte, readBody func(*bincodec.Reader) T) (message T, err error) {
 	reader := bincodec.NewReader(data)
 	version := format.Version(reader.Byte())
 	if version > format.Newest {
 		return message, fmt.Errorf("%w: message version %d, supported %d", bincodec.ErrNewerFormat, version, format.Newest)
 	}
-	message = readBody(encoding{version}, reader)
+	message = readBody(reader)
 	return message, reader.Finish()
 }
 
@@ -145,18 +144,18 @@ func appendFlags(buffer []byte, flags ...bool) []byte {
 	return buffer
 }
 
-func (e encoding) appendMirror(buffer []byte, mirror MirrorReport) []byte {
+func appendMirror(buffer []byte, mirror *MirrorReport) []byte {
 	buffer = appendNumbers(bincodec.AppendBytes(buffer, mirror.Origin), mirror.Generation, uint64(mirror.End), uint64(mirror.Verified))
 	buffer = appendFlags(event.AppendMark(buffer, mirror.Durable), mirror.Receiving, mirror.Damaged)
-	return e.appendFields(buffer, &mirror)
+	return appendFields(buffer, mirror)
 }
 
-func (e encoding) readMirror(reader *bincodec.Reader) MirrorReport {
-	mirror := MirrorReport{
+func readMirror(reader *bincodec.Reader) *MirrorReport {
+	mirror := &MirrorReport{
 		Origin: reader.Text(), Generation: reader.Uvarint(), End: readPosition(reader), Verified: readPosition(reader),
 		Durable: event.ReadMark(reader), Receiving: reader.Bool(), Damaged: reader.Bool(),
 	}
-	e.readFields(reader, &mirror)
+	readFields(reader, mirror)
 	return mirror
 }
 
@@ -168,29 +167,29 @@ func readLinkID(reader *bincodec.Reader) LinkID {
 	return LinkID{Realm: reader.Text(), Dialed: reader.Bool(), Serial: reader.Uvarint()}
 }
 
-func (e encoding) appendLink(buffer []byte, link LinkReport) []byte {
+func appendLink(buffer []byte, link *LinkReport) []byte {
 	buffer = bincodec.AppendBytes(appendLinkID(buffer, link.LinkID), link.RemoteNode)
 	buffer = appendFlags(buffer, link.Open, link.Degraded, link.Suspect)
-	return e.appendFields(bincodec.AppendList(buffer, link.Offers, e.appendOffer), &link)
+	return appendFields(bincodec.AppendList(buffer, link.Offers, appendOffer), link)
 }
 
-func (e encoding) readLink(reader *bincodec.Reader) LinkReport {
-	link := LinkReport{
-		LinkID: readLinkID(reader), RemoteNode: reader.Text(), Format: format.V1,
-		Open: reader.Bool(), Degraded: reader.Bool(), Suspect: reader.Bool(), Offers: bincodec.ReadList(reader, e.readOffer),
+func readLink(reader *bincodec.Reader) *LinkReport {
+	link := &LinkReport{
+		LinkID: readLinkID(reader), RemoteNode: reader.Text(),
+		Open: reader.Bool(), Degraded: reader.Bool(), Suspect: reader.Bool(), Offers: bincodec.ReadList(reader, readOffer),
 	}
-	e.readFields(reader, &link)
+	readFields(reader, link)
 	return link
 }
 
-func (e encoding) appendOffer(buffer []byte, offer Offer) []byte {
+func appendOffer(buffer []byte, offer Offer) []byte {
 	buffer = append(appendNumbers(bincodec.AppendBytes(buffer, offer.Origin), uint64(offer.End)), byte(offer.Distance))
-	return e.appendFields(buffer, &offer)
+	return appendFields(buffer, &offer)
 }
 
-func (e encoding) readOffer(reader *bincodec.Reader) Offer {
+func readOffer(reader *bincodec.Reader) Offer {
 	offer := Offer{Origin: reader.Text(), End: readPosition(reader), Distance: int(reader.Byte())}
-	e.readFields(reader, &offer)
+	readFields(reader, &offer)
 	return offer
 }
 

@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 
 	"github.com/kolvana/realmlog/internal/base/bincodec"
 	"github.com/kolvana/realmlog/internal/format"
-	"github.com/kolvana/realmlog/internal/log/history"
 )
 
 var (
@@ -19,23 +17,22 @@ var (
 	sampleGossip        = Gossip{Contacts: ContactLists{Origins: sampleContacts}, Report: Report{
 		Node: "a", BootEpoch: 1, AppliedIndex: 2, HasQuorum: true, Eligible: true,
 		AnnouncedChanges: []string{"b"}, AdoptedChanges: []string{"c"},
-		Mirrors: []MirrorReport{{Origin: "site", Generation: 3, End: 6, Durable: makeMark(1, 5), Verified: 4, Receiving: true}},
-		Links:   []LinkReport{{LinkID: LinkID{Realm: "hq", Dialed: true, Serial: 10}, Open: true, Suspect: true, Offers: sampleOffers}},
+		Mirrors: []*MirrorReport{{Origin: "site", Generation: 3, End: 6, Durable: makeMark(1, 5), Verified: 4, Receiving: true, BytesPerEvent: 11}},
+		Links:   []*LinkReport{{LinkID: LinkID{Realm: "hq", Dialed: true, Serial: 10}, Open: true, Suspect: true, Offers: sampleOffers}},
 	}}
 )
 
 func TestMessagesSurviveEncodingAndNewerOnesAreRefused(t *testing.T) {
 	for version := format.Oldest; version <= format.Newest; version++ {
 		expected := sampleGossip
-		expected.Links = slices.Clone(expected.Links)
+		expected.Links = []*LinkReport{new(*expected.Links[0])}
 		expected.Links[0].Format = version
 		expectedAdvertisement := sampleAdvertisement
-		if version >= format.V2 {
-			expected.Pacing = PacingReport{UsedPercent: 30, AllowedPercent: 40}
-			link := &expected.Links[0]
-			link.History, link.Unverified, link.RejectsHistory, link.Offers = 1<<63, true, true, []Offer{{Origin: "site", Conflicts: true, Archived: history.Prefix{History: 1 << 62, End: 5}}}
-			expectedAdvertisement.MirrorEnd, expectedAdvertisement.IsMirrorFiltered, expectedAdvertisement.RejectsHistory = 4, true, true
-		}
+		expected.Pacing = PacingReport{UsedPercent: 30, AllowedPercent: 40}
+		expected.Load = LoadReport{BytesPerCoreSecond: 1, UsedMillicores: 2, AllowedMillicores: 3, FreeBytes: 4}
+		link := expected.Links[0]
+		link.History, link.Unverified, link.RejectsHistory, link.Offers = 1<<63, true, true, []Offer{{Origin: "site", Conflicts: true}}
+		expectedAdvertisement.MirrorEnd, expectedAdvertisement.IsMirrorFiltered, expectedAdvertisement.RejectsHistory = 4, true, true
 		gossip, err := DecodeGossip(expected.Encode(version))
 		require.NoError(t, err)
 		require.Equal(t, expected, gossip)

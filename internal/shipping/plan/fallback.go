@@ -77,8 +77,8 @@ func (a *Admitter) ShouldClose(view *View, id LinkID) bool {
 
 // hasAcceptedLink reports whether a node in the view has a working link that realm has dialed.
 func (v *View) hasAcceptedLink(realm string) bool {
-	for link := range v.Links() {
-		if link.Realm == realm && !link.Dialed && link.Open && link.isWorking() {
+	for link := range v.LinksTo(realm) {
+		if !link.Dialed && link.Open && link.isWorking() {
 			return true
 		}
 	}

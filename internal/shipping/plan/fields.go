@@ -9,26 +9,20 @@ import (
 	"github.com/kolvana/realmlog/internal/base/bincodec"
 	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/format"
-	"github.com/kolvana/realmlog/internal/log/history"
 )
 
-// extensible is a structure whose encoding ends with a list of tagged fields, from format.V2 on.
+// extensible is a structure whose encoding ends with a list of tagged fields.
 type extensible interface {
 	listFields() []bincodec.Field
 	readField(tag bincodec.FieldTag, field *bincodec.Reader)
 }
 
-func (e encoding) appendFields(buffer []byte, value extensible) []byte {
-	if e.version < format.V2 {
-		return buffer
-	}
+func appendFields(buffer []byte, value extensible) []byte {
 	return bincodec.AppendFields(buffer, value.listFields()...)
 }
 
-func (e encoding) readFields(reader *bincodec.Reader, value extensible) {
-	if e.version >= format.V2 {
-		bincodec.ReadFields(reader, value.readField)
-	}
+func readFields(reader *bincodec.Reader, value extensible) {
+	bincodec.ReadFields(reader, value.readField)
 }
 
 const (
@@ -38,12 +32,18 @@ const (
 	tagGossipAllowedPercent
 	tagGossipOwnEnd
 	tagGossipPadding
+	tagGossipIsDelta
+	tagGossipRemovedLinks
+	tagGossipBytesPerCoreSecond
+	tagGossipUsedMillicores
+	tagGossipAllowedMillicores
+	tagGossipFreeBytes
 )
 
 // PadGossip returns the result of Gossip.Encode with a field that every reader skips. A path that loses large
-// packets then loses the report too, so that its sender is not chosen for a transfer. format.V1 has no such field.
+// packets then loses the report too, so that its sender is not chosen for a transfer.
 func PadGossip(message []byte, paddedBytes int) []byte {
-	if format.Version(message[0]) < format.V2 || len(message) >= paddedBytes {
+	if len(message) >= paddedBytes {
 		return message
 	}
 	// The last byte ends the fields.
@@ -57,6 +57,12 @@ func (g *Gossip) listFields() []bincodec.Field {
 		bincodec.NewNumberField(tagGossipUsedPercent, g.Pacing.UsedPercent),
 		bincodec.NewNumberField(tagGossipAllowedPercent, g.Pacing.AllowedPercent),
 		bincodec.NewNumberField(tagGossipOwnEnd, g.OwnEnd),
+		bincodec.NewBoolField(tagGossipIsDelta, g.IsDelta),
+		bincodec.NewListField(tagGossipRemovedLinks, g.RemovedLinks, appendLinkID),
+		bincodec.NewNumberField(tagGossipBytesPerCoreSecond, g.Load.BytesPerCoreSecond),
+		bincodec.NewNumberField(tagGossipUsedMillicores, g.Load.UsedMillicores),
+		bincodec.NewNumberField(tagGossipAllowedMillicores, g.Load.AllowedMillicores),
+		bincodec.NewNumberField(tagGossipFreeBytes, g.Load.FreeBytes),
 	}
 }
 
@@ -68,8 +74,20 @@ func (g *Gossip) readField(tag bincodec.FieldTag, field *bincodec.Reader) {
 		g.Pacing.UsedPercent = field.Uvarint()
 	case tagGossipAllowedPercent:
 		g.Pacing.AllowedPercent = field.Uvarint()
+	case tagGossipBytesPerCoreSecond:
+		g.Load.BytesPerCoreSecond = field.Uvarint()
+	case tagGossipUsedMillicores:
+		g.Load.UsedMillicores = field.Uvarint()
+	case tagGossipAllowedMillicores:
+		g.Load.AllowedMillicores = field.Uvarint()
+	case tagGossipFreeBytes:
+		g.Load.FreeBytes = field.Uvarint()
 	case tagGossipOwnEnd:
 		g.OwnEnd = readPosition(field)
+	case tagGossipIsDelta:
+		g.IsDelta = field.Bool()
+	case tagGossipRemovedLinks:
+		g.RemovedLinks = bincodec.ReadList(field, readLinkID)
 	case tagGossipUnreachable:
 		g.Unreachable = bincodec.ReadList(field, (*bincodec.Reader).Text)
 	}
@@ -82,6 +100,7 @@ const (
 	tagMirrorIsOutside
 	tagMirrorIndexEnd
 	tagMirrorConflicts
+	tagMirrorBytesPerEvent
 )
 
 func (m *MirrorReport) listFields() []bincodec.Field {
@@ -92,6 +111,7 @@ func (m *MirrorReport) listFields() []bincodec.Field {
 		bincodec.NewBoolField(tagMirrorIsOutside, m.IsOutside),
 		bincodec.NewNumberField(tagMirrorIndexEnd, m.IndexEnd),
 		bincodec.NewListField(tagMirrorConflicts, m.Conflicts, appendLinkID),
+		bincodec.NewNumberField(tagMirrorBytesPerEvent, m.BytesPerEvent),
 	}
 }
 
@@ -107,6 +127,8 @@ func (m *MirrorReport) readField(tag bincodec.FieldTag, field *bincodec.Reader) 
 		m.IsOutside = field.Bool()
 	case tagMirrorIndexEnd:
 		m.IndexEnd = readPosition(field)
+	case tagMirrorBytesPerEvent:
+		m.BytesPerEvent = field.Uvarint()
 	case tagMirrorConflicts:
 		m.Conflicts = bincodec.ReadList(field, readLinkID)
 	}
@@ -153,19 +175,16 @@ func (l *LinkReport) readField(tag bincodec.FieldTag, field *bincodec.Reader) {
 
 const (
 	tagOfferConflicts bincodec.FieldTag = iota + 1
-	tagOfferArchived
+	_                                   // Format version 2 takes this tag for a permit to delete.
 )
 
 func (o *Offer) listFields() []bincodec.Field {
-	return []bincodec.Field{bincodec.NewBoolField(tagOfferConflicts, o.Conflicts), {Tag: tagOfferArchived, Value: o.Archived.Encode()}}
+	return []bincodec.Field{bincodec.NewBoolField(tagOfferConflicts, o.Conflicts)}
 }
 
 func (o *Offer) readField(tag bincodec.FieldTag, field *bincodec.Reader) {
-	switch tag {
-	case tagOfferConflicts:
+	if tag == tagOfferConflicts {
 		o.Conflicts = field.Bool()
-	case tagOfferArchived:
-		o.Archived = history.ReadPrefix(field)
 	}
 }
 
@@ -176,7 +195,13 @@ const (
 	tagAdvertisementRejectsHistory
 	tagAdvertisementArchived
 	tagAdvertisementReadsThroughUplink
+	tagAdvertisementRelayedMirrors
+	tagAdvertisementInterval
+	tagAdvertisementIsStandbyLinked
 )
+
+// maxAdvertisementMillis bounds the Advertisement.Interval that another realm can request.
+const maxAdvertisementMillis = 2000
 
 func (a *Advertisement) listFields() []bincodec.Field {
 	return []bincodec.Field{
@@ -186,6 +211,9 @@ func (a *Advertisement) listFields() []bincodec.Field {
 		bincodec.NewBoolField(tagAdvertisementRejectsHistory, a.RejectsHistory),
 		{Tag: tagAdvertisementArchived, Value: encodeOptionalMark(a.Archived)},
 		bincodec.NewBoolField(tagAdvertisementReadsThroughUplink, a.ReadsThroughUplink),
+		{Tag: tagAdvertisementRelayedMirrors, Value: encodeMirrorEnds(a.RelayedMirrors)},
+		bincodec.NewNumberField(tagAdvertisementInterval, uint64(a.Interval.Milliseconds())),
+		bincodec.NewBoolField(tagAdvertisementIsStandbyLinked, a.IsStandbyLinked),
 	}
 }
 
@@ -193,6 +221,10 @@ func (a *Advertisement) readField(tag bincodec.FieldTag, field *bincodec.Reader)
 	switch tag {
 	case tagAdvertisementClock:
 		a.Clock = time.UnixMilli(field.Varint()).UTC()
+	case tagAdvertisementInterval:
+		a.Interval = time.Duration(min(field.Uvarint(), maxAdvertisementMillis)) * time.Millisecond
+	case tagAdvertisementIsStandbyLinked:
+		a.IsStandbyLinked = field.Bool()
 	case tagAdvertisementMirrorEnd:
 		a.MirrorEnd = readPosition(field)
 	case tagAdvertisementIsMirrorFiltered:
@@ -203,7 +235,21 @@ func (a *Advertisement) readField(tag bincodec.FieldTag, field *bincodec.Reader)
 		a.Archived = event.ReadMark(field)
 	case tagAdvertisementReadsThroughUplink:
 		a.ReadsThroughUplink = field.Bool()
+	case tagAdvertisementRelayedMirrors:
+		a.RelayedMirrors = bincodec.ReadList(field, func(reader *bincodec.Reader) MirrorEnd {
+			return MirrorEnd{Name: reader.Text(), Origin: reader.Text(), End: event.ReadMark(reader), IsServed: reader.Bool()}
+		})
 	}
+}
+
+func encodeMirrorEnds(mirrors []MirrorEnd) []byte {
+	if len(mirrors) == 0 {
+		return nil
+	}
+	return bincodec.AppendList(nil, mirrors, func(buffer []byte, mirror MirrorEnd) []byte {
+		buffer = bincodec.AppendBytes(bincodec.AppendBytes(buffer, mirror.Name), mirror.Origin)
+		return bincodec.AppendBool(event.AppendMark(buffer, mirror.End), mirror.IsServed)
+	})
 }
 
 func encodeOptionalMark(mark event.Mark) []byte {

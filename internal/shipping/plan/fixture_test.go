@@ -27,7 +27,7 @@ func makeReports(ends ...api.Position) []*Report {
 	for index, end := range ends {
 		reports[index] = &Report{
 			Node: voters[index], HasQuorum: true, CaughtUp: true, Eligible: true,
-			Mirrors: []MirrorReport{{Origin: site.Realm, End: end, Durable: makeMark(0, end)}},
+			Mirrors: []*MirrorReport{{Origin: site.Realm, End: end, Durable: makeMark(0, end)}},
 		}
 	}
 	return reports
@@ -39,6 +39,6 @@ func makeView(reports []*Report, localIndex int) *View {
 
 // addLink gives report an open link, which offers the log of the realm at its other end.
 func addLink(report *Report, id LinkID, relayed ...Offer) *LinkReport {
-	report.Links = append(report.Links, LinkReport{LinkID: id, Open: true, Offers: append(relayed, Offer{Origin: id.Realm, Distance: 1})})
-	return &report.Links[len(report.Links)-1]
+	report.Links = append(report.Links, &LinkReport{LinkID: id, Open: true, Offers: append(relayed, Offer{Origin: id.Realm, Distance: 1})})
+	return report.Links[len(report.Links)-1]
 }

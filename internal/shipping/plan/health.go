@@ -29,8 +29,9 @@ type NodeState struct {
 	IsStalled bool
 	// UnwritableOrigins lists the mirrors whose writes the disk refuses. The others may work.
 	UnwritableOrigins []string
-	Origins           []Origin
-	Members           []api.Member
+	// Origins has all until the node has caught up, and afterwards at least those whose state or reports have changed.
+	Origins []Origin
+	Members []api.Member
 }
 
 // Health derives the flags of a node's Report. The zero value is that of a node at boot.
@@ -122,29 +123,34 @@ func listDeafPeers(node string, reports []*Report) (peers []string) {
 
 // detectUnspreadMirror reports whether the peers that should copy an origin from this node have made no progress for spreadTimeout.
 func (h *Health) detectUnspreadMirror(now time.Time, state NodeState, local *Report, peers []*Report) (isStalled bool) {
-	previous := h.unspread
-	h.unspread = nil
+	if h.unspread == nil {
+		h.unspread = map[string]spreadProgress{}
+	}
 	for _, origin := range state.Origins {
-		received := local.findCopy(origin)
-		if !received.Receiving || received.Durable.Position <= origin.Watermark.Position || origin.Placement.IsPlaced() {
-			continue
+		if peerEnd, isUnspread := findUnspreadEnd(origin, local, peers); !isUnspread {
+			delete(h.unspread, origin.Realm)
+		} else if earlier, found := h.unspread[origin.Realm]; !found || earlier.end != peerEnd {
+			h.unspread[origin.Realm] = spreadProgress{end: peerEnd, since: now}
 		}
-		progress, hasFollower := spreadProgress{since: now}, false
-		for _, peer := range peers {
-			progress.end, hasFollower = max(progress.end, peer.findCopy(origin).End), hasFollower || peer.Eligible
-		}
-		if !hasFollower || progress.end >= received.Durable.Position {
-			continue
-		}
-		if earlier, found := previous[origin.Realm]; found && earlier.end == progress.end {
-			progress = earlier
-		}
-		if h.unspread == nil {
-			h.unspread = map[string]spreadProgress{}
-		}
-		h.unspread[origin.Realm], isStalled = progress, isStalled || now.Sub(progress.since) >= spreadTimeout
+	}
+	for _, progress := range h.unspread {
+		isStalled = isStalled || now.Sub(progress.since) >= spreadTimeout
 	}
 	return isStalled
+}
+
+// findUnspreadEnd returns the end of the longest copy of a peer, and whether local has synced events after it that a peer should copy.
+func findUnspreadEnd(origin Origin, local *Report, peers []*Report) (peerEnd api.Position, isUnspread bool) {
+	received := local.findCopy(origin)
+	if !received.Receiving || received.Durable.Position <= origin.Watermark.Position || origin.Placement.IsPlaced() {
+		return 0, false
+	}
+	hasFollower := false
+	for _, peer := range peers {
+		peerEnd = max(peerEnd, peer.findCopy(origin).End)
+		hasFollower = hasFollower || peer.Eligible
+	}
+	return peerEnd, hasFollower && peerEnd < received.Durable.Position
 }
 
 func (h *Health) updateTarget(now time.Time, local *Report, peers []*Report) {

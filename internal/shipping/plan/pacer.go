@@ -36,7 +36,7 @@ type LoadSample struct {
 // Pacer sets a node's share for background work. Only the leader sees which commits are
 // slow, so it runs the controller. The other voters copy its share. A new leader
 // continues from that without a baseline, because the old one may describe nodes that have failed.
-// A storage node takes no part in commits, and is not limited.
+// A storage node takes no part in commits, and has background.MaxShare.
 type Pacer struct {
 	controller background.Controller
 	previous   LoadSample
@@ -65,7 +65,7 @@ func (p *Pacer) Step(now time.Time, view *View, sample *LoadSample) float64 {
 		p.previous, p.previousAt = *sample, now
 	}
 	if isStorageNode(sample.Members, view.Local.Node) {
-		return 1
+		return background.MaxShare
 	}
 	return p.controller.Share
 }

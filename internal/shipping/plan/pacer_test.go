@@ -46,11 +46,11 @@ func TestVotersFollowTheLeadersCommitLatencyAcrossAnElection(t *testing.T) {
 	require.Less(t, realm.pacers[0].controller.SlowLatency, 2*usualLatency, "a busy storage node must not prevent a baseline")
 
 	realm.runFor(10*time.Second, 0, usualLatency, 1, 2)
-	require.Equal(t, [3]float64{1, 1, 1}, realm.shares)
+	require.Equal(t, [3]float64{1, 1, background.MaxShare}, realm.shares)
 
 	realm.runFor(time.Second/2, 0, 5*usualLatency, 0, 1, 2)
 	realm.runFor(time.Second/2, 1, usualLatency, 0, 1, 2)
 	require.Less(t, realm.shares[0], 0.5)
 	require.Less(t, realm.shares[1], 0.5)
-	require.Equal(t, 1.0, realm.shares[2])
+	require.Equal(t, background.MaxShare, realm.shares[2])
 }

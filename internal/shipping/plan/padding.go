@@ -32,7 +32,7 @@ type placedStall struct {
 	deadline time.Time
 }
 
-// ChoosePaddedBytes returns the least size of one report in each ReportInterval.
+// ChoosePaddedBytes returns the least size of one report in each ReportInterval. It examines only origins.
 func (p *Padder) ChoosePaddedBytes(now time.Time, view *View, origins []Origin) int {
 	if p.stalls == nil {
 		p.stalls = map[string]placedStall{}
@@ -43,7 +43,7 @@ func (p *Padder) ChoosePaddedBytes(now time.Time, view *View, origins []Origin) 
 		case !origin.Placement.IsPlaced() || isKnown && stall.watermark != watermark:
 			delete(p.stalls, origin.Realm)
 		case isKnown && now.Before(stall.deadline):
-		case max(view.FindOfferedEnd(origin.Realm), view.FindHighestDurable(origin).Position) <= watermark:
+		case view.countPendingEvents(origin) == 0:
 			delete(p.stalls, origin.Realm)
 		case !isKnown:
 			p.stalls[origin.Realm] = placedStall{watermark, now.Add(placedStallTimeout)}

@@ -18,12 +18,24 @@ import (
 	"github.com/kolvana/realmlog/api"
 )
 
+// AllOrigins in Uplink.Mirrors selects every realm that the other end mirrors and may relay.
+const AllOrigins = "*"
+
+// Failover names a pair of data centres. It is zero in any other realm.
+type Failover struct {
+	Primary, Standby string
+	// Addresses are the link addresses of the other data centre.
+	Addresses []string
+}
+
 // Uplink is a realm to dial.
 type Uplink struct {
 	Realm string `yaml:"realm"`
 	// Addresses are the link addresses of the nodes of Realm.
 	Addresses []string `yaml:"addresses"`
-	// Mirrors are further realms to mirror through Realm.
+	// StandbyAddresses are those of the other data centre, which serves Realm after a promotion.
+	StandbyAddresses []string `yaml:"standby_addresses,omitempty"`
+	// Mirrors are further realms to mirror through Realm, or AllOrigins.
 	Mirrors []string `yaml:"mirrors,omitempty"`
 	// UploadMbitPerSecond and DownloadMbitPerSecond cap log transfer; 0 is no cap.
 	UploadMbitPerSecond   float64 `yaml:"upload_mbit_s,omitempty"`
@@ -46,7 +58,24 @@ type Policy struct {
 	Uplinks []Uplink
 	Relays  []Relay
 	// Exports are the streams of Realm that other realms get, besides what their builds need. Its uplinks get all.
-	Exports api.PrefixRules
+	Exports  api.PrefixRules
+	Failover Failover
+}
+
+// IsStandby reports whether Realm is a standby.
+func (p *Policy) IsStandby() bool { return p.Realm == p.Failover.Standby }
+
+// HasStandby reports whether Realm is the primary of a standby.
+func (p *Policy) HasStandby() bool { return p.Realm == p.Failover.Primary }
+
+// IsOwnStandby reports whether remote is the standby of Realm. Its own log is not mirrored, because a promotion drops that.
+func (p *Policy) IsOwnStandby(remote string) bool {
+	return p.HasStandby() && remote == p.Failover.Standby
+}
+
+// IsStandbyCopy reports whether Realm mirrors origin as its primary does: whole, and placed if it is large.
+func (p *Policy) IsStandbyCopy(origin string) bool {
+	return p.IsStandby() && origin != p.Failover.Primary
 }
 
 // Validate returns an error that names the first invalid value.
@@ -82,7 +111,7 @@ func (u *Uplink) validate(localRealm string) error {
 	if len(u.Addresses) == 0 {
 		return fmt.Errorf("addresses must list at least one node of realm %q", u.Realm)
 	}
-	for _, address := range u.Addresses {
+	for _, address := range slices.Concat(u.Addresses, u.StandbyAddresses) {
 		if _, _, err := net.SplitHostPort(address); err != nil {
 			return err
 		}
@@ -95,8 +124,15 @@ func (u *Uplink) validate(localRealm string) error {
 	return nil
 }
 
-// ListOrigins returns the realms that are mirrored over the uplink.
-func (u *Uplink) ListOrigins() []string { return append([]string{u.Realm}, u.Mirrors...) }
+// ListOrigins returns the realms that the uplink names.
+func (u *Uplink) ListOrigins() []string {
+	return append([]string{u.Realm}, slices.DeleteFunc(slices.Clone(u.Mirrors), func(origin string) bool { return origin == AllOrigins })...)
+}
+
+// relaysOrigin reports whether Mirrors selects origin.
+func (u *Uplink) relaysOrigin(origin string) bool {
+	return slices.Contains(u.Mirrors, origin) || origin != u.Realm && slices.Contains(u.Mirrors, AllOrigins)
+}
 
 // FindUplink returns the uplink to realm, or nil.
 func (p *Policy) FindUplink(realm string) *Uplink {
@@ -109,7 +145,7 @@ func (p *Policy) FindUplink(realm string) *Uplink {
 // MayShip reports whether the log of origin is accepted from the linked realm remote.
 func (p *Policy) MayShip(remote, origin string) bool {
 	uplink := p.FindUplink(remote)
-	return origin != p.Realm && (origin == remote || uplink != nil && slices.Contains(uplink.Mirrors, origin))
+	return origin != p.Realm && !p.IsOwnStandby(origin) && (origin == remote || uplink != nil && uplink.relaysOrigin(origin))
 }
 
 // MayRead reports whether the linked realm remote may mirror origin from this realm.
@@ -133,5 +169,5 @@ func (p *Policy) IsUpstream(origin string) bool {
 
 // IsRelayed reports whether origin is configured to be mirrored through an uplink.
 func (p *Policy) IsRelayed(origin string) bool {
-	return slices.ContainsFunc(p.Uplinks, func(uplink Uplink) bool { return slices.Contains(uplink.Mirrors, origin) })
+	return origin != p.Realm && slices.ContainsFunc(p.Uplinks, func(uplink Uplink) bool { return uplink.relaysOrigin(origin) })
 }

@@ -174,10 +174,22 @@ func (p *RelocationPlanner) isSpared(node string) bool {
 // canRebalance is false on a node that should get no segments, and while the realm lacks a node or receives a backlog.
 func (p *RelocationPlanner) canRebalance(leader string, logs []PlacedLog) bool {
 	local := p.view.Local
-	return local.Eligible && local.Node != leader && !p.isSpared(local.Node) && len(p.members) > placement.CopyCount && len(local.Unreachable) == 0 &&
+	return local.Eligible && local.Node != leader && !p.isSpared(local.Node) && len(p.members) > placement.CopyCount && len(local.Unreachable) == 0 && p.hasSpace() &&
 		!slices.ContainsFunc(logs, func(log PlacedLog) bool {
 			return !log.IsArchive && p.view.FindOfferedEnd(log.Realm) > log.Watermark.Position+minBacklogEvents
 		})
+}
+
+// hasSpace is false if this node has less than half the free disk space of the median node that takes segments.
+func (p *RelocationPlanner) hasSpace() bool {
+	var freeBytes []uint64
+	for _, report := range p.view.Reports {
+		if !p.isSpared(report.Node) {
+			freeBytes = append(freeBytes, report.Load.FreeBytes)
+		}
+	}
+	slices.Sort(freeBytes)
+	return p.view.Local.Load.FreeBytes >= freeBytes[len(freeBytes)/2]/2
 }
 
 // takeShare completes choice, and reports whether it makes loads more even.

@@ -84,3 +84,21 @@ func TestTwoNodesThatDoNotReachEachOtherMoveNoSegmentBackAndForth(t *testing.T) 
 		require.Zero(t, moveCount, "node %s does not reach a", voters[outsideIndex])
 	}
 }
+
+func TestNodeWithLittleFreeSpaceTakesNoSegmentForBalance(t *testing.T) {
+	var members []api.Member
+	for _, name := range voters {
+		members = append(members, api.Member{Name: name})
+	}
+	origin := Origin{Realm: site.Realm, Watermark: makeMark(0, 1e6)}
+	origin.Placement = origin.Placement.Announce(placement.Start{Nodes: voters[:3]}).OpenNext()
+	for freeBytes, expected := range map[uint64]bool{49: false, 50: true} {
+		reports := makeReports(1e6, 1e6, 1e6, 1e6, 1e6)
+		for _, report := range reports {
+			report.Load.FreeBytes = 100
+		}
+		reports[4].Load.FreeBytes = freeBytes
+		_, found := new(RelocationPlanner).Choose(startTime, makeView(reports, 4), members, "b", []PlacedLog{{Origin: origin}})
+		require.Equal(t, expected, found, freeBytes)
+	}
+}

@@ -2,13 +2,11 @@ package plan
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/format"
-	"github.com/kolvana/realmlog/internal/log/history"
 	"github.com/kolvana/realmlog/internal/log/placement"
 )
 
@@ -40,12 +38,16 @@ type Report struct {
 	// Unreachable lists the members whose reports the node lacks.
 	Unreachable []string
 	Pacing      PacingReport
+	Load        LoadReport
 	// AnnouncedChanges lists the members that this node is about to remove or promote, and
 	// AdoptedChanges those in the Quorum.Changing of all its further watermark proposals.
 	AnnouncedChanges, AdoptedChanges []string
-	// Mirrors is sorted by Origin.
-	Mirrors []MirrorReport
-	Links   []LinkReport
+	// Mirrors is sorted by Origin, and Links by LinkID.
+	Mirrors []*MirrorReport
+	Links   []*LinkReport
+	// Without InheritMirrors and InheritLinks, which set the indexes, searches are linear.
+	mirrorIndex mirrorIndex
+	linkIndex   linkIndex
 }
 
 // MirrorReport describes a node's copy of the log of Origin.
@@ -56,7 +58,7 @@ type MirrorReport struct {
 	End api.Position
 	// Durable is the last append boundary that the node has synced.
 	Durable event.Mark
-	// Verified is the highest watermark that the copy is known to match.
+	// Verified is the highest watermark that the copy is known to match. It is at most End.
 	Verified api.Position
 	// Receiving is true while the node takes Origin from a link.
 	Receiving bool
@@ -70,8 +72,12 @@ type MirrorReport struct {
 	IsPrimary, IsOutside bool
 	// IndexEnd is the last position that the primary has indexed.
 	IndexEnd api.Position
+	// BytesPerEvent is the stored size in the blocks of the last backlog, or 0. It is sent only with other changes.
+	BytesPerEvent uint64
 	// Conflicts lists the links whose log has conflicted with the copy.
 	Conflicts []LinkID
+	// Copyset has the nodes of that epoch. It is not encoded.
+	Copyset placement.Copyset
 }
 
 // LinkID identifies a link at one of its ends.
@@ -106,6 +112,8 @@ type LinkReport struct {
 	// RejectsHistory is true if the other end mirrors another history of the local realm.
 	RejectsHistory bool
 	Offers         []Offer
+	// offerIndexes has the index of each of many Offers by origin. Report.InheritLinks sets it.
+	offerIndexes map[string]int
 }
 
 // Offer says that the other end of a link can serve the log of Origin.
@@ -118,8 +126,15 @@ type Offer struct {
 	Distance int
 	// Conflicts is set by the recipient if the offered log has conflicted with its mirror. Distance is then 0.
 	Conflicts bool
-	// Archived is the part of the log that the other end knows to be in an archive. Only the accepting end sets it.
-	Archived history.Prefix
+}
+
+// MirrorEnd is the end of a mirror or fork archive of Origin.
+type MirrorEnd struct {
+	// Name is Origin, except for a fork archive.
+	Name, Origin string
+	End          event.Mark
+	// IsServed is true if the sender accepts a transfer of this log to the recipient.
+	IsServed bool
 }
 
 // Advertisement is what each end of a link tells the other whenever it changes.
@@ -131,6 +146,8 @@ type Advertisement struct {
 	Confirmed api.Position
 	// Archived is how far the sender has archived that log.
 	Archived event.Mark
+	// RelayedMirrors are the mirrors and fork archives that the sender has from the recipient. They are set with MirrorEnd, for a restore.
+	RelayedMirrors []MirrorEnd
 	// ReadsThroughUplink is true if the sender has deleted events that only another realm can supply.
 	ReadsThroughUplink bool
 	// MirrorEnd is that watermark until then, and IsMirrorFiltered describes that mirror. A restore uses them.
@@ -143,6 +160,10 @@ type Advertisement struct {
 	Contacts []Contact
 	// Clock is a recent reading of the sender's realm clock. It is zero while the sender's system clocks disagree with that.
 	Clock time.Time
+	// Interval, unless 0, is the time between the further advertisements of both ends. Only the accepting end sets it. It needs format.V3.
+	Interval time.Duration
+	// IsStandbyLinked is true while the sender has a link to its standby, which therefore has not been promoted.
+	IsStandbyLinked bool
 }
 
 // Contact is what was known about Realm when it was last heard from.
@@ -155,28 +176,6 @@ type Contact struct {
 	Confirmed api.Position
 }
 
-// EncodeUrgentFields encodes the fields whose change the peers must hear at once. The others follow
-// every commit and delay no watermark, so they wait for the next report, at most ReportInterval.
-func (r *Report) EncodeUrgentFields() []byte {
-	urgent := Gossip{Report: *r}
-	urgent.AppliedIndex, urgent.OwnEnd, urgent.Pacing, urgent.Mirrors = 0, 0, PacingReport{}, slices.Clone(r.Mirrors)
-	for index := range urgent.Mirrors {
-		urgent.Mirrors[index].Verified, urgent.Mirrors[index].IndexEnd = 0, 0
-	}
-	return urgent.Encode(format.Newest)
-}
-
-// FindMirror returns the report on origin, or nil.
-func (r *Report) FindMirror(origin string) *MirrorReport {
-	index, found := slices.BinarySearchFunc(r.Mirrors, origin, func(mirror MirrorReport, origin string) int {
-		return strings.Compare(mirror.Origin, origin)
-	})
-	if !found {
-		return nil
-	}
-	return &r.Mirrors[index]
-}
-
 // Origin is the committed state of a mirrored realm.
 type Origin struct {
 	Realm      string
@@ -186,12 +185,14 @@ type Origin struct {
 }
 
 // findCopy returns the report on the current generation of origin, or that of an empty copy.
-func (r *Report) findCopy(origin Origin) MirrorReport {
+func (r *Report) findCopy(origin Origin) *MirrorReport {
 	if mirror := r.FindMirror(origin.Realm); mirror != nil && mirror.Generation == origin.Generation {
-		return *mirror
+		return mirror
 	}
-	return MirrorReport{}
+	return emptyCopy
 }
+
+var emptyCopy = &MirrorReport{}
 
 // FindDurableEnd returns the last append boundary of origin that the node has synced, or 0.
 func (r *Report) FindDurableEnd(origin Origin) api.Position {
@@ -199,11 +200,11 @@ func (r *Report) FindDurableEnd(origin Origin) api.Position {
 }
 
 // findTargetCopy is findCopy if the node takes part in the current epoch of origin.
-func (r *Report) findTargetCopy(origin Origin) MirrorReport {
+func (r *Report) findTargetCopy(origin Origin) *MirrorReport {
 	if mirror := r.findCopy(origin); mirror.Epoch == origin.Placement.Epoch && !mirror.IsOutside {
 		return mirror
 	}
-	return MirrorReport{}
+	return emptyCopy
 }
 
 // Holds reports whether the node durably holds its segments of all origins up to their watermarks.

@@ -111,8 +111,8 @@ func (v *View) FindBetterConnectedPeer() (peer string) {
 
 // FindForwardLink returns the preferred link over which realm accepts appends.
 func (v *View) FindForwardLink(realm string) (best CarriedLink, found bool) {
-	for link := range v.Links() {
-		if link.Realm == realm && link.isVerified() && !link.Degraded && (!found || cmp.Or(compareBools(best.Suspect, link.Suspect), compareLinks(link, best)) > 0) {
+	for link := range v.LinksTo(realm) {
+		if link.isVerified() && !link.Degraded && (!found || cmp.Or(compareBools(best.Suspect, link.Suspect), compareLinks(link, best)) > 0) {
 			best, found = link, true
 		}
 	}
@@ -123,13 +123,13 @@ func (v *View) FindForwardLink(realm string) (best CarriedLink, found bool) {
 func (v *View) CanForwardThrough(node string, id LinkID) bool {
 	report := v.FindReport(node)
 	return report != nil && report.HasQuorum && !report.lacksReportOf(v.Local.Node) &&
-		(id == LinkID{} || slices.ContainsFunc(report.Links, func(link LinkReport) bool { return link.LinkID == id && !link.Degraded }))
+		(id == LinkID{} || slices.ContainsFunc(report.ListLinks(id.Realm), func(link *LinkReport) bool { return link.LinkID == id && !link.Degraded }))
 }
 
 // IsLinkReplaced reports whether the realm that dialed the link id has a later one that works.
 func (v *View) IsLinkReplaced(id LinkID) bool {
-	for link := range v.Links() {
-		if link.Realm == id.Realm && link.Dialed == id.Dialed && link.Serial > id.Serial && link.isVerified() && link.isWorking() {
+	for link := range v.LinksTo(id.Realm) {
+		if link.Dialed == id.Dialed && link.Serial > id.Serial && link.isVerified() && link.isWorking() {
 			return true
 		}
 	}

@@ -35,6 +35,9 @@ func (s Source) String() string {
 //
 // A peer that does not hear this node probably gets no request from it either, so it is the last choice.
 func (v *View) ChooseSource(origin Origin, current Source, failed []Source) Source {
+	if !origin.Placement.Target().Nodes.Includes(v.Local.Node) {
+		return Source{}
+	}
 	avoided := slices.Clip(failed)
 	for _, peer := range listDeafPeers(v.Local.Node, v.Reports) {
 		avoided = append(avoided, Source{Peer: peer})
@@ -47,11 +50,10 @@ func (v *View) ChooseSource(origin Origin, current Source, failed []Source) Sour
 }
 
 func (v *View) chooseSourceExcept(origin Origin, current Source, failed []Source) Source {
-	offer, offered := v.bestOffers[origin.Realm]
+	offer := v.findBestOffer(origin.Realm)
+	offered := offer.link.LinkReport != nil
 	receiver, nodes := Source{}, origin.Placement.Target().Nodes
 	switch {
-	case !nodes.Includes(v.Local.Node):
-		return Source{}
 	case len(nodes) > 0 && nodes[0] != v.Local.Node:
 		receiver.Peer = nodes[0]
 	case offered && offer.link.Node == v.Local.Node:
@@ -83,8 +85,13 @@ func (v *View) chooseSourceExcept(origin Origin, current Source, failed []Source
 // chooseLongerCopy returns a peer that has more of origin than this node, or "".
 func (v *View) chooseLongerCopy(origin Origin, current Source, failed []Source) (peer string) {
 	local := v.Local.findCopy(origin)
-	var best MirrorReport
+	best := emptyCopy
+	nodes := origin.Placement.Target().Nodes
 	for _, report := range v.Reports {
+		// A node outside the copyset keeps nothing after the watermark.
+		if local.End >= origin.Watermark.Position && !nodes.Includes(report.Node) {
+			continue
+		}
 		mirror := report.findCopy(origin)
 		if mirror.End <= local.End || slices.Contains(failed, Source{Peer: report.Node}) {
 			continue
@@ -101,18 +108,25 @@ func (v *View) chooseLongerCopy(origin Origin, current Source, failed []Source) 
 }
 
 // FindOfferedEnd returns the end of the best offer of origin, or 0.
-func (v *View) FindOfferedEnd(origin string) api.Position { return v.bestOffers[origin].End }
+func (v *View) FindOfferedEnd(origin string) api.Position { return v.findBestOffer(origin).End }
 
 const minBacklogEvents = 20_000
 
 // HasBacklog reports whether this node is so far behind on origin that throughput matters more than latency.
 func (v *View) HasBacklog(origin Origin) bool {
 	return origin.Placement.Target().Nodes.Includes(v.Local.Node) &&
-		max(v.bestOffers[origin.Realm].End, origin.Watermark.Position) > v.Local.findCopy(origin).End+minBacklogEvents
+		max(v.findBestOffer(origin.Realm).End, origin.Watermark.Position) > v.Local.findCopy(origin).End+minBacklogEvents
 }
 
 // FindPrimary returns the reports of the primary of origin, or nil.
 func (v *View) FindPrimary(origin string) (node *Report, mirror *MirrorReport) {
+	if local := v.Local.FindMirror(origin); local != nil && len(local.Copyset) > 0 {
+		if expected := v.FindReport(local.Copyset[0]); expected != nil {
+			if candidate := expected.FindMirror(origin); candidate != nil && candidate.IsPrimary && candidate.Epoch >= local.Epoch {
+				return expected, candidate
+			}
+		}
+	}
 	for _, report := range v.Reports {
 		if candidate := report.FindMirror(origin); candidate != nil && candidate.IsPrimary && (mirror == nil || candidate.Epoch > mirror.Epoch) {
 			node, mirror = report, candidate
@@ -123,9 +137,11 @@ func (v *View) FindPrimary(origin string) (node *Report, mirror *MirrorReport) {
 
 // AwaitsIndex reports whether this node should copy the index of origin, because its primary is indexing a backlog.
 func (v *View) AwaitsIndex(origin Origin) bool {
+	if slices.Index(origin.Placement.Target().Nodes, v.Local.Node) <= 0 {
+		return false
+	}
 	_, primary := v.FindPrimary(origin.Realm)
-	return primary != nil && slices.Index(origin.Placement.Target().Nodes, v.Local.Node) > 0 &&
-		max(v.bestOffers[origin.Realm].End, origin.Watermark.Position) > primary.IndexEnd+minBacklogEvents
+	return primary != nil && max(v.findBestOffer(origin.Realm).End, origin.Watermark.Position) > primary.IndexEnd+minBacklogEvents
 }
 
 // ForkResponse is what a node does when its source has another history than its mirror.

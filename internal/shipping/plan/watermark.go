@@ -61,7 +61,7 @@ func (q Quorum) isSatisfied(view *View, member string, condition func(*Report) b
 }
 
 // hasCopies reports whether all nodes of the target copyset of origin satisfy condition, or a majority if it has none.
-func (q Quorum) hasCopies(view *View, origin Origin, condition func(MirrorReport) bool) bool {
+func (q Quorum) hasCopies(view *View, origin Origin, condition func(*MirrorReport) bool) bool {
 	nodes, isHolder := origin.Placement.Target().Nodes, func(report *Report) bool { return condition(report.findTargetCopy(origin)) }
 	if len(nodes) == 0 {
 		return q.hasMajority(view, isHolder)
@@ -79,9 +79,12 @@ func (q Quorum) hasCopies(view *View, origin Origin, condition func(MirrorReport
 func (v *View) IsProposer(origin Origin) bool {
 	local, nodes := v.Local.findTargetCopy(origin), origin.Placement.Target().Nodes
 	return v.Local.HasQuorum && nodes.Includes(v.Local.Node) && (local.Receiving || !slices.ContainsFunc(v.Reports, func(report *Report) bool {
+		if !nodes.Includes(report.Node) {
+			return false
+		}
 		mirror := report.findTargetCopy(origin)
 		canPropose := report.HasQuorum && (report.Eligible || len(report.Unreachable) == 0 || !v.Local.Eligible)
-		return canPropose && nodes.Includes(report.Node) && (mirror.Receiving || mirror.End > local.End || mirror.End == local.End && report.Node < v.Local.Node)
+		return canPropose && (mirror.Receiving || mirror.End > local.End || mirror.End == local.End && report.Node < v.Local.Node)
 	}))
 }
 
@@ -95,7 +98,7 @@ func (v *View) ChooseWatermark(origin Origin, quorum Quorum, contains func(event
 	if mark, found := v.chooseHigherWatermark(origin, quorum, contains); found || origin.Placement.Next == nil {
 		return mark, found
 	}
-	return origin.Watermark, quorum.hasCopies(v, origin, func(mirror MirrorReport) bool {
+	return origin.Watermark, quorum.hasCopies(v, origin, func(mirror *MirrorReport) bool {
 		return mirror.Epoch > 0 && min(mirror.Durable.Position, mirror.Verified) >= origin.Watermark.Position
 	})
 }
@@ -106,14 +109,14 @@ func (v *View) chooseHigherWatermark(origin Origin, quorum Quorum, contains func
 		return event.Mark{}, false
 	}
 	var candidates []event.Mark
-	for _, report := range v.Reports {
+	for report := range v.selectTargetReports(origin) {
 		if mark := report.findTargetCopy(origin).Durable; mark.Position > origin.Watermark.Position && !slices.Contains(candidates, mark) {
 			candidates = append(candidates, mark)
 		}
 	}
 	slices.SortStableFunc(candidates, func(a, b event.Mark) int { return cmp.Compare(b.Position, a.Position) })
 	isHeld := func(candidate event.Mark) bool {
-		return quorum.hasCopies(v, origin, func(mirror MirrorReport) bool {
+		return quorum.hasCopies(v, origin, func(mirror *MirrorReport) bool {
 			return mirror.Durable.Position >= candidate.Position && slices.Contains(candidates, mirror.Durable)
 		})
 	}

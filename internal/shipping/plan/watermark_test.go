@@ -17,7 +17,7 @@ func TestWatermarkIsTheHighestMarkThatAMajorityHoldsInOneHistory(t *testing.T) {
 		quorum := Quorum{Voters: voters[:rapid.IntRange(1, 5).Draw(t, "voter count")], Epochs: map[string]uint64{}}
 		var countedEnds []api.Position
 		for index, report := range reports {
-			mirror := &report.Mirrors[0]
+			mirror := report.Mirrors[0]
 			mirror.Durable = makeMark(0, api.Position(rapid.IntRange(0, 6).Draw(t, "end")))
 			switch fault := rapid.IntRange(0, 7).Draw(t, "fault"); {
 			case fault == 5 && index > 0:

@@ -6,43 +6,56 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/consensus/core"
-	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/log/placement"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
 	"github.com/kolvana/realmlog/internal/store/machine"
 )
 
-// copysetPlanInterval bounds the leader's time for planning.
-const copysetPlanInterval = 50 * time.Millisecond
+// A plan visits every origin, so the interval between two grows with their count. It is shorter after an origin is added or a node changes.
+const (
+	minPlanInterval         = 50 * time.Millisecond
+	planTimePerOrigin       = time.Millisecond
+	urgentPlanTimePerOrigin = 100 * time.Microsecond
+)
 
 // Placer runs a plan.CopysetPlanner while its node leads. It is for one caller at a time.
 //
 // A mirror of an upstream realm is never placed, so that a site's stays on all of its nodes.
 type Placer struct {
 	Policy *plan.Policy
-	// MinPlacedEvents is as in plan.CopysetPlanner.
-	MinPlacedEvents api.Position
+	// MinPlacedEvents and MinStripedEvents are as in plan.CopysetPlanner.
+	MinPlacedEvents, MinStripedEvents api.Position
 
-	planner  *plan.CopysetPlanner
-	nextTime time.Time
+	planner *plan.CopysetPlanner
+	// plannedView and plannedCount origins were the input at plannedAt.
+	plannedCount int
+	plannedView  *plan.View
+	plannedAt    time.Time
 }
 
 // ChooseChanges returns the changes that this node should propose.
 func (p *Placer) ChooseChanges(now time.Time, view *plan.View, state *machine.View, status *core.Status) (changes []machine.CopysetChange) {
-	if status.State != api.StateLeader || !status.Confirmed || state.FormatVersion() < format.V2 {
+	if status.State != api.StateLeader || !status.Confirmed {
 		p.planner = nil
 		return nil
 	}
 	if p.planner == nil {
-		p.planner = &plan.CopysetPlanner{MinPlacedEvents: p.MinPlacedEvents}
+		p.planner = &plan.CopysetPlanner{MinPlacedEvents: p.MinPlacedEvents, MinStripedEvents: p.MinStripedEvents}
 	}
-	if now.Before(p.nextTime) {
+	originCount, timePerOrigin := len(state.Histories()), planTimePerOrigin
+	if originCount != p.plannedCount || p.plannedView == nil || !view.HasNodeStatesOf(p.plannedView) {
+		timePerOrigin = urgentPlanTimePerOrigin
+	}
+	if now.Sub(p.plannedAt) < max(minPlanInterval, timePerOrigin*time.Duration(originCount)) {
 		return nil
 	}
-	p.nextTime = now.Add(copysetPlanInterval)
+	p.plannedCount = originCount
+	p.plannedView = view
+	p.plannedAt = now
 	origins := slices.DeleteFunc(ListOrigins(state), func(origin plan.Origin) bool {
 		stored, _ := state.Origin(origin.Realm)
-		return p.Policy.IsUpstream(origin.Realm) && !origin.Placement.IsPlaced() || stored.Deleted.Floor.Position > 0
+		staysOnAllNodes := p.Policy.IsUpstream(origin.Realm) && !p.Policy.IsStandbyCopy(origin.Realm)
+		return staysOnAllNodes && !origin.Placement.IsPlaced() || stored.Deleted.Floor.Position > 0
 	})
 	for _, choice := range p.planner.Step(now, view, plan.RealmState{Members: excludeDraining(status.Members, state), Epochs: status.Epochs, Origins: origins}) {
 		origin := choice.Origin

@@ -8,7 +8,6 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/export"
-	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/log/transfer"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
 	"github.com/kolvana/realmlog/internal/store/machine"
@@ -44,19 +43,17 @@ func (e *Exporter) readPolicy(view *machine.View) (*export.Policy, error) {
 // AwaitsPolicy reports whether the realm must record its first policy before this node takes
 // links. A realm that is mirrored by then counts as a legacy realm.
 func (e *Exporter) AwaitsPolicy() bool {
-	view := e.loadView()
-	if view.FormatVersion() < format.V2 || !e.config.NeedsPolicy() {
+	if !e.config.NeedsPolicy() {
 		return false
 	}
-	policy, _ := e.readPolicy(view)
+	policy, _ := e.readPolicy(e.loadView())
 	return policy == nil
 }
 
-// HasWork reports whether Plan can return anything before the node's role or the realm's format version changes.
+// HasWork reports whether Plan can return anything before the node's role changes.
 func (e *Exporter) HasWork(isLeader bool) bool {
-	view := e.loadView()
-	policy, err := e.readPolicy(view)
-	isRelay := len(e.policy.Relays) > 0 && len(e.policy.Uplinks) > 0 && view.FormatVersion() >= format.V2
+	policy, err := e.readPolicy(e.loadView())
+	isRelay := len(e.policy.Relays) > 0 && len(e.policy.Uplinks) > 0
 	return isLeader && (policy != nil || err != nil || isRelay) || e.AwaitsPolicy()
 }
 
@@ -65,15 +62,12 @@ func (e *Exporter) Plan(reports *plan.View, isLeader bool) ([]api.StreamAppend, 
 	if !e.HasWork(isLeader) {
 		return nil, nil
 	}
-	view, mirrors := e.loadView(), map[string]export.Snapshot{}
-	var failures error
+	view := e.loadView()
+	mirrors, failures := view.OpenMirrorSnapshots()
 	for _, origin := range view.Origins() {
-		mirror, err := view.OpenSnapshot(origin.Realm)
-		failures = errors.Join(failures, err)
-		if _, primary := reports.FindPrimary(origin.Realm); primary != nil && !origin.Placement.Target().Nodes.Includes(reports.Local.Node) {
+		mirror, isOpen := mirrors[origin.Realm]
+		if _, primary := reports.FindPrimary(origin.Realm); isOpen && primary != nil && !origin.Placement.Target().Nodes.Includes(reports.Local.Node) {
 			mirror.RemoteIndexEnd = primary.IndexEnd
-		}
-		if mirror.Log != nil {
 			mirrors[origin.Realm] = mirror
 		}
 	}
@@ -84,12 +78,6 @@ func (e *Exporter) Plan(reports *plan.View, isLeader bool) ([]api.StreamAppend, 
 // EnableBackgroundSteps is export.Planner.EnableBackgroundSteps.
 func (e *Exporter) EnableBackgroundSteps(startTask func(func())) <-chan struct{} {
 	return e.planner.EnableBackgroundSteps(startTask)
-}
-
-// IsUnfiltered reports whether remote gets more than the rules allow, because it cannot store a filtered log.
-func (e *Exporter) IsUnfiltered(remote string) bool {
-	policy, err := e.readPolicy(e.loadView())
-	return err == nil && policy.IsLegacy(remote) && !e.config.Rules.Allows(remote, e.config.Realm+"/")
 }
 
 // ArePartitionsExported is export.Config.ArePartitionsExported for the own log.
@@ -105,6 +93,9 @@ func (e *Exporter) HidesLineage(realms []string, partition string) (bool, error)
 // RestrictSource limits source to what its origin exports to the realm remote. The parameter
 // relayed is nil for the own log. The function propose must not block, and may lose its append.
 func (e *Exporter) RestrictSource(source *transfer.Source, relayed *Mirror, remote string, propose func(api.StreamAppend)) error {
+	if e.policy.IsOwnStandby(remote) {
+		return nil
+	}
 	origin, access := e.config.Realm, export.Access{
 		Remote: remote, ExpectsPolicy: e.AwaitsPolicy,
 		Subscribe:     func(request export.Request) { propose(export.NewRequestAppend(e.config.Realm, request)) },
@@ -127,9 +118,9 @@ func (e *Exporter) RestrictSource(source *transfer.Source, relayed *Mirror, remo
 	return err
 }
 
-// Subscribe sets the options with which attempt accepts a filtered log, if its link, of version linkFormat, can send one.
-func (e *Exporter) Subscribe(options *transfer.FetchOptions, attempt Attempt, linkFormat format.Version) error {
-	if e.policy.FindUplink(attempt.Source.Link.Realm) == nil {
+// Subscribe sets the options with which attempt accepts a filtered log.
+func (e *Exporter) Subscribe(options *transfer.FetchOptions, attempt Attempt) error {
+	if e.policy.FindUplink(attempt.Source.Link.Realm) == nil || e.policy.IsStandby() {
 		return nil
 	}
 	log, end := export.NewLog(attempt.Origin.Realm, attempt.Log), attempt.Log.End()
@@ -138,15 +129,11 @@ func (e *Exporter) Subscribe(options *transfer.FetchOptions, attempt Attempt, li
 		return err
 	}
 	subscriber, err := log.DescribeSubscriber(ids[0], end)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case linkFormat >= format.V2:
-		subscriber.IsCurrent = end >= attempt.Origin.Watermark.Position
-		options.FilteredSink, options.Subscriber = log, subscriber
-	case subscriber.IsFiltered:
-		return fmt.Errorf("%s has format version %d and cannot continue a filtered copy of realm %q", attempt.Source, linkFormat, attempt.Origin.Realm)
 	}
+	subscriber.IsCurrent = end >= attempt.Origin.Watermark.Position
+	options.FilteredSink, options.Subscriber = log, subscriber
 	return nil
 }
 

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
 	"github.com/kolvana/realmlog/internal/store/machine"
 )
@@ -93,13 +92,13 @@ func (m *Mirror) ChooseAcceptance(view *plan.View) (acceptance machine.Acceptanc
 	m.mutex.Lock()
 	attempt := m.checks.continuing
 	m.mutex.Unlock()
-	if attempt == nil || m.store.FormatVersion() < format.V2 {
+	if attempt == nil {
 		return acceptance, false
 	}
 	origin := ReadOrigin(m.store, m.Origin)
 	acceptance = machine.Acceptance{Origin: m.Origin, Generation: attempt.Origin.Generation, History: origin.SourceHistory}
-	for link := range view.Links() {
-		if link.LinkID == attempt.Source.Link && link.Realm == m.Origin && link.Open {
+	for link := range view.LinksTo(m.Origin) {
+		if link.LinkID == attempt.Source.Link && link.Open {
 			acceptance.History = link.History
 		}
 	}

@@ -1,7 +1,7 @@
 package replica
 
 import (
-	"time"
+	"slices"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/format"
@@ -17,18 +17,15 @@ type Link struct {
 	Format     format.Version
 	RemoteNode string
 	Suspect    bool
+	// IsStandby is true if the other end is the standby of the local realm, which has no mirror of it to continue.
+	IsStandby bool
 	// Mirrors are the third realms that the other end asked for. They are not yet authorized.
 	Mirrors []string
 	// Received is the other end's last advertisement, or nil.
 	Received *plan.Advertisement
-	// Age is the time since the link was opened.
-	Age time.Duration
 	// HasConflict is Mirror.HasConflict of the mirror of origin for this link.
 	HasConflict func(origin string, generation uint64) bool
 }
-
-// confirmationTimeout is the Age by which a realm that mirrors this one has confirmed some event.
-const confirmationTimeout = 5 * plan.BacklogSyncInterval
 
 // readHistory returns the latest history of the other end, or 0 if it is unknown or that realm is being restored.
 func (l Link) readHistory() api.HistoryID {
@@ -39,11 +36,10 @@ func (l Link) readHistory() api.HistoryID {
 }
 
 // IsVerified reports whether the other end has the history that continues the local mirror of its realm.
-// A realm of format.V1 cannot record that history, so it trusts the name until a transfer conflicts.
 func (l Link) IsVerified(store Store) bool {
 	origin := ReadOrigin(store, l.Realm)
-	isSource := store.FormatVersion() < format.V2 || origin.SourceHistory != 0 && origin.SourceHistory == l.readHistory()
-	return isSource && origin.Fork == "" && !l.HasConflict(l.Realm, origin.Generation) && !l.IsFenced(store)
+	isSource := origin.SourceHistory != 0 && origin.SourceHistory == l.readHistory()
+	return l.IsStandby || isSource && origin.Fork == "" && !l.HasConflict(l.Realm, origin.Generation) && !l.IsFenced(store)
 }
 
 // checkOffer returns offer as the local realm should use it, or false if it is useless.
@@ -53,16 +49,8 @@ func (l Link) checkOffer(store Store, offer plan.Offer) (plan.Offer, bool) {
 	if offer.Conflicts {
 		offer.Distance = 0
 	}
-	mayResume := origin.CanResume() && offer.Distance > 0 && store.FormatVersion() >= format.V2
+	mayResume := origin.CanResume() && offer.Distance > 0
 	return offer, origin.Fork == "" || mayResume
-}
-
-// isRejectedByRemote returns plan.LinkReport.RejectsHistory. In format.V1 a rejection only confirms nothing.
-func (l Link) isRejectedByRemote() bool {
-	if l.Format < format.V2 {
-		return l.Received.HasQuorum && l.Received.Confirmed == 0 && l.Age > confirmationTimeout
-	}
-	return l.Received.RejectsHistory
 }
 
 // rejectsRemote returns plan.Advertisement.RejectsHistory for a link that is not verified.
@@ -85,13 +73,26 @@ func (l Link) BuildReport(store Store, policy *plan.Policy, hasQuorum bool) plan
 		return report
 	}
 	report.Open, report.Degraded = true, !hasQuorum || !l.Received.HasQuorum
-	report.History, report.Unverified, report.RejectsHistory = l.readHistory(), !l.IsVerified(store), l.isRejectedByRemote()
+	report.History, report.Unverified, report.RejectsHistory = l.readHistory(), !l.IsVerified(store), l.Received.RejectsHistory
 	for _, offer := range l.Received.Offers {
 		if checked, isUseful := l.checkOffer(store, offer); isUseful && policy.MayShip(l.Realm, offer.Origin) {
 			report.Offers = append(report.Offers, checked)
 		}
 	}
 	return report
+}
+
+// listRequestedOrigins returns Mirrors, with the names for which plan.AllOrigins stands.
+func (l Link) listRequestedOrigins(store Store) (realms []string) {
+	if !slices.Contains(l.Mirrors, plan.AllOrigins) {
+		return l.Mirrors
+	}
+	for _, origin := range store.Origins() {
+		if origin.Realm != l.Realm {
+			realms = append(realms, origin.Realm)
+		}
+	}
+	return realms
 }
 
 // BuildAdvertisement returns what to tell the other end, without Incarnation and
@@ -106,7 +107,7 @@ func (l Link) BuildAdvertisement(store Store, policy *plan.Policy, view *plan.Vi
 	} else {
 		advertisement.MirrorEnd, advertisement.RejectsHistory = watermark, l.rejectsRemote(store, view)
 	}
-	for _, realm := range l.Mirrors {
+	for _, realm := range l.listRequestedOrigins(store) {
 		if origin, found := store.Origin(realm); found && policy.MayRead(l.Realm, realm) {
 			advertisement.Offers = append(advertisement.Offers, plan.Offer{Origin: realm, End: origin.Watermark.Position, Distance: view.RelayDistance(realm)})
 		}

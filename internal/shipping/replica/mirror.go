@@ -2,10 +2,8 @@ package replica
 
 import (
 	"errors"
-	"fmt"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
@@ -21,6 +19,8 @@ type Mirror struct {
 	Origin string
 	// HasBacklog and AwaitsIndex are those of plan.View as of the last AssignSource.
 	HasBacklog, AwaitsIndex atomic.Bool
+	// BytesPerEvent is that of plan.MirrorReport. The writer sets it.
+	BytesPerEvent atomic.Uint64
 
 	// hasCaughtUp is described at trackCatchUp.
 	hasCaughtUp atomic.Bool
@@ -57,6 +57,8 @@ type mirrorState struct {
 	syncedEnd api.Position
 	durable   event.Mark
 	syncedAt  time.Time
+	// revision counts the calls of storeState.
+	revision uint64
 }
 
 // NewMirror returns the Mirror of origin, which is reported as empty until StartAttempt.
@@ -74,6 +76,7 @@ func (m *Mirror) loadState() mirrorState {
 func (m *Mirror) storeState(state mirrorState) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	state.revision = m.state.revision + 1
 	m.state = state
 }
 
@@ -91,7 +94,7 @@ func (m *Mirror) BuildReport() (report plan.MirrorReport, isOutdated bool) {
 		Origin: m.Origin, Generation: state.generation, End: state.log.End(), Durable: state.durable,
 		Verified: check.Readable, Damaged: len(state.log.Damaged()) > 0, Receiving: m.loadSource().IsLink(),
 		LacksSegments: check.LacksSegments, Epoch: origin.Placement.Epoch, IsPrimary: check.IsPrimary, IsOutside: check.IsOutside,
-		Conflicts: m.listConflicts(state.generation),
+		Conflicts: m.listConflicts(state.generation), Copyset: origin.Placement.Target().Nodes, BytesPerEvent: m.BytesPerEvent.Load(),
 	}
 	if check.Contradicts || check.NeedsReconciling || check.TruncationCount > state.truncationCount || ReadOrigin(m.store, m.Origin).Generation != state.generation {
 		return plan.MirrorReport{Origin: m.Origin}, true
@@ -100,7 +103,9 @@ func (m *Mirror) BuildReport() (report plan.MirrorReport, isOutdated bool) {
 		report.IndexEnd = state.log.FindUnindexedStart(report.End) - 1
 	}
 	if report.IsOutside {
+		// The report then stays the same while the watermark advances.
 		report.Durable = event.Mark{}
+		report.Verified = min(report.Verified, report.End)
 	}
 	return report, false
 }
@@ -151,36 +156,4 @@ func (m *Mirror) CountUnindexed(view *plan.View, last api.Position) uint64 {
 		indexEnd = min(last, primary.IndexEnd)
 	}
 	return uint64(last - indexEnd)
-}
-
-// NeedsSync reports whether Sync is due.
-func (m *Mirror) NeedsSync(now time.Time) bool {
-	state := m.loadState()
-	return state.log != nil && state.log.End() != state.syncedEnd && (!m.HasBacklog.Load() || now.Sub(state.syncedAt) >= plan.BacklogSyncInterval)
-}
-
-// Sync advances the durable mark. An error ends the node. If isBlocked is true,
-// the disk is full or a block awaits repair, and the earlier mark remains true.
-func (m *Mirror) Sync(readClock func() time.Time) (isBlocked bool, err error) {
-	m.syncMutex.Lock()
-	defer m.syncMutex.Unlock()
-	state := m.loadState()
-	if state.log == nil {
-		return false, nil
-	}
-	end, err := state.log.Sync()
-	if err != nil && !errors.Is(err, syscall.ENOSPC) {
-		return false, fmt.Errorf("sync the mirror of realm %q: %w", m.Origin, err)
-	}
-	if err == nil {
-		state.syncedEnd, state.syncedAt = end, readClock()
-	}
-	// A copy that has skipped to its segment or floor may lack an append boundary until it reaches the watermark.
-	if origin := ReadOrigin(m.store, m.Origin); err == nil && (!origin.Placement.IsPlaced() && origin.Deleted.Floor.Position == 0 || end >= origin.Watermark.Position) {
-		state.durable, err = state.log.BoundaryAt(end)
-	}
-	if err == nil {
-		m.storeState(state)
-	}
-	return err != nil, nil
 }

@@ -29,7 +29,7 @@ func (r *Relocator) CopyNextFile(now time.Time, view *plan.View, status *core.St
 	if !found {
 		return nil, false, nil
 	}
-	history := &histories[choice.LogIndex]
+	history := histories[choice.LogIndex]
 	moved, err := r.Machine.CutSegment(history, choice.Segment, choice.MaxEvents)
 	if err != nil || moved.CountEvents() == 0 && moved.End != choice.Segment.End {
 		return nil, false, err

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/log/eventlog"
 	"github.com/kolvana/realmlog/internal/log/indexedlog"
 	"github.com/kolvana/realmlog/internal/log/transfer"
@@ -47,6 +48,16 @@ func (a Attempt) LogName() string {
 		return a.Origin.Realm
 	}
 	return a.Origin.LogName()
+}
+
+// FindLinkFormat returns the version of the link of Source, whichever node carries it, or 0 if view lacks it.
+func (a Attempt) FindLinkFormat(view *plan.View) format.Version {
+	for link := range view.LinksTo(a.Source.Link.Realm) {
+		if link.LinkID == a.Source.Link {
+			return link.Format
+		}
+	}
+	return 0
 }
 
 // Failure is the response to a failed Attempt.

@@ -41,6 +41,8 @@ type Header struct {
 	Uncommitted []api.Event
 	// Term is that of the last Raft entry in a salvage, and otherwise 0. Raft logs are ordered by it first, and only then by length.
 	Term uint64
+	// Lineage is that of the first log, by which a restore finds its history in the archive. It needs format.V3, and may be empty.
+	Lineage machine.Lineage
 }
 
 // listStarts returns what precedes the blocks of each log. The first hash is unknown if After exceeds that floor.
@@ -55,19 +57,27 @@ func (h Header) listStarts() []event.Mark {
 // ExportFunc is eventlog.Log.Export for the log with the given index in Manifest.Marks.
 type ExportFunc func(logIndex int, buffer []byte, positions eventlog.Range) ([]byte, api.Position, error)
 
-// Write writes the backup that header describes.
-func Write(output io.Writer, header Header, export ExportFunc) error {
+// WriteHeader writes what NewReader reads: a backup without its blocks.
+func WriteHeader(output io.Writer, header Header) error {
 	payload := bincodec.AppendBytes(binary.AppendUvarint(nil, uint64(header.After)), header.Manifest.Encode())
 	payload = bincodec.AppendBool(payload, header.IsFull)
 	// A node of format.V1 refuses these fields.
-	if header.Term > 0 || len(header.Uncommitted) > 0 {
+	if header.Term > 0 || len(header.Uncommitted) > 0 || len(header.Lineage) > 0 {
 		payload = binary.AppendUvarint(binary.AppendUvarint(payload, uint64(len(header.Uncommitted))), header.Term)
 	}
-	buffer := appendFrame([]byte(magic), payload)
-	_, err := output.Write(buffer)
-	if err == nil {
-		err = writeUncommitted(output, header.Uncommitted)
+	if len(header.Lineage) > 0 {
+		payload = header.Lineage.Append(payload)
 	}
+	if _, err := output.Write(appendFrame([]byte(magic), payload)); err != nil {
+		return err
+	}
+	return writeUncommitted(output, header.Uncommitted)
+}
+
+// Write writes the backup that header describes.
+func Write(output io.Writer, header Header, export ExportFunc) error {
+	var buffer []byte
+	err := WriteHeader(output, header)
 	starts := header.listStarts()
 	for logIndex, mark := range header.Manifest.Marks() {
 		written := starts[logIndex].Position
@@ -131,6 +141,9 @@ func (r *Reader) readHeader() error {
 	if reader.Len() > 0 {
 		uncommittedCount, r.Term = reader.Uvarint(), reader.Uvarint()
 	}
+	if reader.Len() > 0 {
+		r.Lineage = machine.ReadLineage(reader)
+	}
 	if r.After >= r.Manifest.OwnMark.Position {
 		reader.Fail()
 	}
@@ -151,7 +164,7 @@ func (r *Reader) readFrame() (*bincodec.Reader, error) {
 
 // VisitFunc receives one encoded block of the log with the given index in
 // Manifest.Marks. The parameter raw is valid during the call only.
-type VisitFunc func(logIndex int, raw []byte, header eventlog.Header) error
+type VisitFunc = machine.AddBlockFunc
 
 // ReadBlocks passes every block to visit, which may be nil. It returns nil only
 // if the checksums match, the blocks of each log link up to its mark, and nothing follows.

@@ -29,7 +29,7 @@ func (v *View) HasReplacedArchive(origin string) bool {
 func (v *View) listAbandonedRanges() (ranges []abandonedRange) {
 	histories := v.state.histories
 	for successorIndex := range histories {
-		successor := &histories[successorIndex]
+		successor := histories[successorIndex]
 		if successor.Number == 0 || !successor.hasDiverged() {
 			continue
 		}
@@ -37,11 +37,19 @@ func (v *View) listAbandonedRanges() (ranges []abandonedRange) {
 		for histories[archiveIndex].Realm != successor.Realm || !histories[archiveIndex].hasDiverged() {
 			archiveIndex--
 		}
-		archive := &histories[archiveIndex]
+		archive := histories[archiveIndex]
 		lost := api.LostRange{Realm: archive.Realm, First: successor.Base.Position + 1, Last: archive.Watermark.Position, Archive: archive.Name}
 		if lost.First <= lost.Last {
 			ranges = append(ranges, abandonedRange{LostRange: lost, archiveIndex: archiveIndex, successorIndex: successorIndex})
 		}
+	}
+	return ranges
+}
+
+// ListLostRanges returns the events of listAbandonedRanges.
+func (v *View) ListLostRanges() (ranges []api.LostRange) {
+	for _, abandoned := range v.listAbandonedRanges() {
+		ranges = append(ranges, abandoned.LostRange)
 	}
 	return ranges
 }
@@ -62,9 +70,9 @@ func (v *View) checkNoneReceived(request *api.ReadEventsRequest, abandoned aband
 	if !request.Filter.SelectsRealm(abandoned.Realm) {
 		return nil
 	}
-	archive, err := v.openCaughtUpHistory(&v.state.histories[abandoned.archiveIndex])
+	archive, err := v.openCaughtUpHistory(v.state.histories[abandoned.archiveIndex])
 	// The times are omitted, because a relative one differs between the requests of a reader.
-	selection := api.ReadEventsRequest{Filter: api.Filter{StreamPrefix: request.Filter.StreamPrefix, Types: request.Filter.Types}}
+	selection := api.ReadEventsRequest{Filter: api.Filter{StreamPrefix: request.Filter.StreamPrefix, Types: request.Filter.Types, Grants: request.Filter.Grants}}
 	var matches []api.Event
 	for input := (scan{view: v, source: archive, request: &selection, first: abandoned.First, last: last}); err == nil && len(matches) == 0 && !input.isDone(); {
 		matches, err = input.read(1, 1)

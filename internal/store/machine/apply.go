@@ -11,6 +11,8 @@ import (
 	"github.com/kolvana/realmlog/internal/log/checkpoint"
 	"github.com/kolvana/realmlog/internal/log/eventlog"
 	"github.com/kolvana/realmlog/internal/log/indexedlog"
+	"github.com/kolvana/realmlog/internal/priority"
+	"github.com/kolvana/realmlog/internal/retention"
 )
 
 // maxRetainedEvents bounds the scratch memory that is kept from one batch to the next.
@@ -20,16 +22,20 @@ const maxRetainedEvents = 16384
 // logs and collects the new events here, so that each log gets one write, and
 // so that a batch that fails can be evaluated again.
 type batch struct {
-	realm string
-	own   *indexedlog.Log
+	policy retention.Policy
+	realm  string
+	own    *indexedlog.Log
 	// storedEnd is the end of the own log before the batch.
 	storedEnd api.Position
 	// deleted is the checkpoint before the batch.
 	deleted     *checkpoint.Checkpoint
 	hasNewFloor bool
 	state       state
-	// changedHistories is true once state.histories is the batch's own copy.
-	changedHistories bool
+	// roleChange ends the batch, and the use of the Machine.
+	roleChange *pendingRoleChange
+	// changedHistories is true once state.histories is the batch's own copy of publishedHistories.
+	changedHistories   bool
+	publishedHistories []*History
 	// entryTime is the commit time for the events of the current entry.
 	entryTime time.Time
 
@@ -62,10 +68,17 @@ type outcome struct {
 // View and then answers this node's proposals. After an error the call may be repeated with the same entries:
 // bincodec.ErrCorrupt once the block is repaired, ENOSPC once there is space.
 func (m *Machine) Apply(entries []core.Entry) error {
+	if m.nextRole != nil {
+		return m.leaveRole()
+	}
 	if m.needsInstall {
 		return fmt.Errorf("realm %s: entries cannot be applied after an incomplete snapshot has replaced applied events", m.realm)
 	}
 	m.endStaging()
+	entries, err := m.skipCoveredEntries(entries)
+	if err != nil || m.uninstalled != nil {
+		return err
+	}
 	if m.View().Position() == 0 {
 		// An unfinished restore or snapshot may have left a gap.
 		if err := m.startAtFloor(m.View().Floor()); err != nil {
@@ -83,6 +96,10 @@ func (m *Machine) Apply(entries []core.Entry) error {
 		if err != nil {
 			return err
 		}
+		if m.nextRole != nil {
+			failProposals(entries[count:])
+			return m.leaveRole()
+		}
 		if count == len(entries) {
 			m.partialIndex = 0
 			return nil
@@ -98,8 +115,8 @@ func (m *Machine) applyBatch(entries []core.Entry) (count int, _ error) {
 	b := &m.batch
 	b.state, b.storedEnd, b.changedHistories = current.state, current.state.ownEnd, false
 	defer b.reset()
-	b.deleted, b.hasNewFloor = m.useCheckpoint(current.state.deleted), false
-	for ; count < len(entries) && !b.hasNewFloor; count++ {
+	b.deleted, b.hasNewFloor, b.roleChange = m.useCheckpoint(current.state.deleted), false, nil
+	for ; count < len(entries) && !b.hasNewFloor && b.roleChange == nil; count++ {
 		if err := b.evaluateEntry(&entries[count]); err != nil {
 			return 0, fmt.Errorf("apply entry %d: %w", entries[count].Index, err)
 		}
@@ -114,7 +131,14 @@ func (m *Machine) applyBatch(entries []core.Entry) (count int, _ error) {
 		panic(fmt.Sprintf("machine: %d events moved the own log from position %d at %v to %d at %v",
 			len(b.events), b.storedEnd, current.state.commitTime, b.state.ownEnd, b.state.commitTime))
 	}
-	m.publish(b.state, current.mergeReader, Change{Events: b.events, Origins: b.changedHistories})
+	if b.roleChange != nil {
+		ownMark, err := m.own.MarkAt(b.state.ownEnd)
+		if err != nil {
+			return 0, err
+		}
+		m.nextRole = new(b.state.buildRoleManifest(m.realm, ownMark, b.roleChange, entries[count-1].Index))
+	}
+	m.publish(b.state, current.mergeReader, Change{Events: b.events, Origins: b.changedHistories, hasNewFloor: b.hasNewFloor})
 	if b.hasNewFloor {
 		m.hasNewFloor.Store(true)
 	}
@@ -140,7 +164,7 @@ func (o *outcome) deliver(ownHistory api.HistoryID) {
 // reset drops the references to commands and proposals.
 func (b *batch) reset() {
 	if len(b.events) > maxRetainedEvents {
-		*b = batch{realm: b.realm, own: b.own}
+		*b = batch{realm: b.realm, own: b.own, policy: b.policy}
 		return
 	}
 	// Clearing a map takes time in proportion to its largest size, so a small batch drops the maps of a large one.
@@ -159,6 +183,9 @@ func (b *batch) reset() {
 func (b *batch) evaluateEntry(entry *core.Entry) error {
 	b.state.format = max(b.state.format, entry.Format)
 	b.entryTime = clampCommitTime(entry.Time, b.state.commitTime)
+	if b.state.role.epoch > 0 {
+		b.state.role.appliedIndex = entry.Index
+	}
 	if b.state.ownEnd == 0 {
 		if entry.RealmID == "" {
 			return fmt.Errorf("%w: the first entry has no realm ID", bincodec.ErrMalformed)
@@ -204,15 +231,24 @@ func (b *batch) evaluateCommand(command []byte, result *outcome) error {
 	if len(command) == 0 {
 		return fmt.Errorf("%w: empty command", bincodec.ErrMalformed)
 	}
+	if b.state.supersession != nil && isRefusedWhenSuperseded(command[0]) {
+		result.refusal = b.state.checkNotSuperseded(b.realm)
+		return nil
+	}
+	if b.roleChange != nil || b.isOfEarlierRole(command) {
+		b.refuseEarlierRole(result)
+		return nil
+	}
 	if command[0] == commandAppend {
 		return b.evaluateAppend(result)
 	}
+	if command[0] == commandSkippingAppend {
+		return b.evaluateSkippingAppend(result)
+	}
 	reader := bincodec.NewReader(command[1:])
 	switch command[0] {
-	case commandWatermarks:
-		b.applyWatermarks(bincodec.ReadList(reader, readWatermark))
-	case commandPlacedWatermarks:
-		b.applyWatermarks(bincodec.ReadList(reader, readPlacedWatermark))
+	case commandWatermarks, commandPlacedWatermarks, commandClassifiedWatermarks:
+		b.applyWatermarks(readWatermarks(command[0], reader))
 	case commandCopysets:
 		b.applyCopysets(reader)
 	case commandDeletionFence:
@@ -229,8 +265,18 @@ func (b *batch) evaluateCommand(command []byte, result *outcome) error {
 		result.refusal = b.applyResolveFork(reader.Text(), reader.Uvarint(), readRealm(reader), event.ReadMark(reader))
 	case commandAcceptances:
 		b.applyAcceptances(bincodec.ReadList(reader, readAcceptance))
-	case commandArchived, commandRelease, commandUpstreamArchived, commandRetirement:
+	case commandArchived, commandIdentifiedArchived, commandRelease, commandUpstreamArchived, commandRetirement:
 		b.applyArchiveCommand(command[0], reader)
+	case commandPriority:
+		b.state.priorityMarks = b.state.priorityMarks.Apply(priority.ReadUpdates(reader))
+	case commandPromotion:
+		b.applyPromotion(reader.Text(), reader.Uvarint(), readPromotion(reader))
+	case commandSupersession:
+		b.applySupersession(reader.Text(), ReadLineage(reader))
+	case commandRoleChange:
+		result.refusal = b.evaluateRoleChange(reader)
+	case commandMirrorSkip:
+		b.applyMirrorSkip(reader)
 	case commandFloor:
 		b.applyFloors(reader)
 	case commandDiskState:

@@ -25,15 +25,29 @@ type eventKey struct{ stream, id string }
 // evaluateAppend checks the event IDs of b.appends, then the seals and expected
 // versions, and adds the events to the batch if all checks pass.
 func (b *batch) evaluateAppend(result *outcome) error {
+	if err := b.readStreamStates(); err != nil {
+		return err
+	}
+	return b.checkAndAddAppend(result)
+}
+
+func (b *batch) readStreamStates() error {
 	b.streams = b.streams[:0]
-	isAccepted := true
 	for index := range b.appends {
 		current, err := b.readStreamState(&b.appends[index])
 		if err != nil {
 			return err
 		}
 		b.streams = append(b.streams, current)
-		isAccepted = isAccepted && acceptsAppend(current.Head, &b.appends[index])
+	}
+	return nil
+}
+
+// checkAndAddAppend requires b.streams.
+func (b *batch) checkAndAddAppend(result *outcome) error {
+	isAccepted := true
+	for index := range b.appends {
+		isAccepted = isAccepted && acceptsAppend(b.streams[index].Head, &b.appends[index])
 	}
 	// A duplicate and a refusal both write nothing, so only the proposer tells them apart.
 	if !isAccepted && result.proposal == nil {

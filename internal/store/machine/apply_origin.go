@@ -17,20 +17,18 @@ import (
 func (b *batch) editHistory(origin string, generation uint64) (*History, mergelog.Source) {
 	index := b.state.findHistory(origin)
 	if index < 0 {
-		if generation != 0 || origin == b.realm || api.ValidateRealm(origin) != nil || len(b.state.histories) >= maxHistoryCount {
+		if generation != 0 || origin == b.realm || api.ValidateRealm(origin) != nil || b.state.checkHistoryLimit(b.realm) != nil {
 			return nil, 0
 		}
-	} else if history := &b.state.histories[index]; history.IsArchive() || history.Generation != generation {
+	} else if history := b.state.histories[index]; history.IsArchive() || history.Generation != generation {
 		return nil, 0
 	}
-	if !b.changedHistories {
-		b.state.histories, b.changedHistories = slices.Clone(b.state.histories), true
-	}
 	if index < 0 {
+		b.editHistoryList()
 		index = len(b.state.histories)
-		b.state.histories = append(b.state.histories, History{Origin: Origin{Realm: origin}, Name: origin})
+		b.state.histories = append(b.state.histories, &History{Origin: Origin{Realm: origin}, Name: origin})
 	}
-	return &b.state.histories[index], firstMirrorIndex + mergelog.Source(index)
+	return b.editHistoryAt(index), firstMirrorIndex + mergelog.Source(index)
 }
 
 func (b *batch) applyWatermarks(watermarks []Watermark) {
@@ -53,6 +51,7 @@ func (b *batch) applyWatermarks(watermarks []Watermark) {
 		if count := watermark.Mark.Position - max(history.Watermark.Position, history.Base.Position); count > 0 {
 			runs = append(runs, mergelog.Run{Source: source, Count: uint64(count)})
 		}
+		history.unwatchedCount = history.extendUnwatchedCount(&watermark)
 		history.advance(watermark.Mark)
 	}
 	if len(runs) > 0 {
@@ -106,12 +105,13 @@ func (b *batch) applyResolveFork(origin string, generation uint64, archive strin
 	}
 	sharedFences := slices.DeleteFunc(slices.Clone(history.Fences), func(fence Fence) bool { return fence.Parent.Position >= base.Position })
 	history.Name, history.Placement.Next = archive, nil
+	b.state.historyIndexes = nil
 	var deleted checkpoint.Root
 	if base.Position > history.Deleted.Floor.Position {
 		deleted = history.Deleted
 	}
-	b.state.histories = append(b.state.histories, History{
-		Origin: Origin{Realm: origin, Number: history.Number + 1, Watermark: base, Generation: generation + 1, Fences: sharedFences, Deleted: deleted},
+	b.state.histories = append(b.state.histories, &History{
+		Origin: Origin{Realm: origin, Number: history.Number + 1, Watermark: base, Generation: generation + 1, Fences: sharedFences, Promotion: history.Promotion, Deleted: deleted},
 		Name:   origin, Base: base,
 	})
 	return nil
@@ -121,8 +121,8 @@ func (s *state) checkArchiveName(realm, archive string) error {
 	if archive == realm || s.findHistory(archive) >= 0 {
 		return api.Errorf(api.CodeFailedPrecondition, "archive name %q is already the name of a realm or an archive", archive)
 	}
-	if len(s.histories) >= maxHistoryCount {
-		return api.Errorf(api.CodeFailedPrecondition, "realm %q has %d mirrors and archives, which is the limit", realm, len(s.histories))
+	if err := s.checkHistoryLimit(realm); err != nil {
+		return err
 	}
 	return api.ValidateRealm(archive)
 }

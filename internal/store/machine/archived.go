@@ -23,6 +23,8 @@ type ArchivedLog struct {
 	// Lineage and IsFiltered are those of the log up to Mark, so that links and reads of local events work while the archive is unreachable.
 	Lineage    Lineage
 	IsFiltered bool
+	// Gaps are the deleted ranges that Catalog lacks. Every other position is on the nodes or in the archive.
+	Gaps []archive.Gap
 }
 
 // uploadedState describes one restore point.
@@ -30,6 +32,10 @@ type uploadedState struct {
 	age    time.Duration
 	logs   []ArchivedLog
 	merged mergeSummary
+	// identity is zero, and no log has gaps, before format.V3.
+	identity archive.Identity
+	// logIndexes has the indexes in logs by name, as of their decoding. It only speeds up findLog.
+	logIndexes map[string]int
 }
 
 // archiveState has a size that is independent of the count of archived segments.
@@ -43,6 +49,9 @@ type archiveState struct {
 }
 
 func (a uploadedState) findLog(name string) ArchivedLog {
+	if index := a.logIndexes[name]; index < len(a.logs) && a.logs[index].Name == name {
+		return a.logs[index]
+	}
 	if index := slices.IndexFunc(a.logs, func(log ArchivedLog) bool { return log.Name == name }); index >= 0 {
 		return a.logs[index]
 	}
@@ -61,6 +70,12 @@ func readUploadedState(reader *bincodec.Reader) (a uploadedState) {
 	a.logs = bincodec.ReadList(reader, func(reader *bincodec.Reader) ArchivedLog {
 		return ArchivedLog{Name: reader.Text(), Mark: event.ReadMark(reader), Catalog: archive.ReadCatalog(reader), Lineage: ReadLineage(reader), IsFiltered: reader.Bool()}
 	})
+	if len(a.logs) > 0 {
+		a.logIndexes = make(map[string]int, len(a.logs))
+	}
+	for index := range a.logs {
+		a.logIndexes[a.logs[index].Name] = index
+	}
 	return a
 }
 
@@ -84,7 +99,7 @@ func (v *View) ArchivedLog(name string) ArchivedLog { return v.state.archive.fin
 // readings of monotonic clocks, so no step of a wall clock can make a segment look older than it is.
 func (v *View) ArchiveAge() time.Duration { return v.state.archive.age }
 
-// UpstreamArchivedMark returns how far another realm has archived the own log.
+// UpstreamArchivedMark returns how far another realm has once archived the own log. It is for the status, and permits no deletion.
 func (v *View) UpstreamArchivedMark() event.Mark { return v.state.archive.upstreamMark }
 
 // FindOwnArchivedEnd returns how far this realm or another has archived the own log.
@@ -116,15 +131,19 @@ func (b *batch) applyArchiveCommand(kind byte, reader *bincodec.Reader) {
 	current := &b.state.archive
 	switch kind {
 	case commandArchived:
-		current.advance(readUploadedState(reader))
+		// A leader may have proposed this before the realm had format.V3.
+		if uploaded := readUploadedState(reader); current.identity.ID == "" {
+			current.advance(uploaded)
+		}
+	case commandIdentifiedArchived:
+		b.applyIdentifiedArchived(reader)
 	case commandRelease:
 		logName, segmentEnd := reader.Text(), event.ReadMark(reader)
 		if logName == MergeLogName && current.mergeFloor.Position < segmentEnd.Position && segmentEnd.Position <= current.findLog(logName).Catalog.End.Position {
 			current.mergeFloor = segmentEnd
 		}
 		if index := b.state.findLogName(logName); index >= 0 {
-			b.state.histories, b.changedHistories = slices.Clone(b.state.histories), true
-			b.state.releasePrefix(&b.state.histories[index], segmentEnd)
+			b.state.releasePrefix(b.editHistoryAt(index), segmentEnd)
 		}
 	case commandUpstreamArchived:
 		if mark := event.ReadMark(reader); mark.Position > current.upstreamMark.Position {

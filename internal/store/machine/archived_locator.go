@@ -23,15 +23,21 @@ type archiveLocator struct {
 	// reader is nil on a node without an archive.
 	reader *archive.Reader
 	log    archive.Log
+	// view, unless nil, has the committed gaps of log.
+	view *View
 }
 
 func (m *Machine) openArchived(name string) archiveLocator {
-	return archiveLocator{reader: m.config.Archive, log: archive.Log{Name: name, Catalog: m.View().ArchivedLog(name).Catalog}}
+	view := m.View()
+	return archiveLocator{reader: m.config.Archive, log: archive.Log{Name: name, Catalog: view.ArchivedLog(name).Catalog}, view: view}
 }
 
 func (l archiveLocator) convertError(err error) error {
 	if err == nil {
 		return nil
+	}
+	if lost, isGap := errors.AsType[*archive.GapError](err); isGap && l.view != nil {
+		return newGapError(l.view.describeGap(l.log.Name, lost.Gap))
 	}
 	return archiveError(fmt.Sprintf("cannot read log %s from the archive: %v", l.log.Name, err))
 }
@@ -47,8 +53,15 @@ func (l archiveLocator) checkNothingLost(end api.Position) error {
 func (l archiveLocator) End() api.Position { return l.log.Catalog.End.Position }
 
 func (l archiveLocator) Locate(position api.Position) (eventlog.Range, indexedlog.SegmentReader, error) {
+	if l.view != nil {
+		for _, gap := range l.view.ArchivedLog(l.log.Name).Gaps {
+			if gap.Contains(position) {
+				return eventlog.Range{}, nil, newGapError(l.view.describeGap(l.log.Name, gap))
+			}
+		}
+	}
 	if l.reader == nil {
-		return eventlog.Range{}, nil, l.convertError(errors.New("the configuration of this node has no archive.url"))
+		return eventlog.Range{}, nil, l.convertError(errNoArchive)
 	}
 	positions, reader, err := l.reader.OpenLog(l.log).Locate(position)
 	return positions, archivedSegment{reader: reader, locator: l}, l.convertError(err)
@@ -100,7 +113,7 @@ func (l *mirrorLocator) findNewest() *History {
 		return nil
 	}
 	if index := current.findLogName(history.LogName()); index >= 0 && current.histories[index].Watermark.Position >= history.Watermark.Position {
-		return &current.histories[index]
+		return current.histories[index]
 	}
 	return history
 }

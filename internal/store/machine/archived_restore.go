@@ -37,28 +37,24 @@ func ListRestorePoints(reader *archive.Reader, realm string) ([]RestorePoint, er
 	return points, listErr
 }
 
-// ListRestoreCandidates is ListRestorePoints for ChooseRestorePoint. If history is named, damaged manifests of other histories are no error.
-func ListRestoreCandidates(reader *archive.Reader, realm string, history api.HistoryID) ([]RestorePoint, error) {
+// ListNeededPoints is ListRestorePoints, but the damaged manifest of a history for which isNeeded is false is no error.
+func ListNeededPoints(reader *archive.Reader, realm string, isNeeded func(api.HistoryID) bool) ([]RestorePoint, error) {
 	points, err := ListRestorePoints(reader, realm)
 	damage, isDamaged := errors.AsType[*archive.DamagedManifestError](err)
 	switch {
-	case !isDamaged || len(points) == 0:
+	case !isDamaged:
 		return points, err
-	case history != api.CurrentHistory && !slices.Contains(damage.Histories, history):
+	case !slices.ContainsFunc(damage.Histories, isNeeded):
 		return points, nil
+	case len(points) == 0:
+		return nil, err
 	}
 	return points, api.Errorf(api.CodeFailedPrecondition, "%v. A restore can choose an intact history with --history: %s", err, describePoints(points))
 }
 
-// ListPointsForBackup is ListRestorePoints for a restore of backup. Damaged manifests of the histories that it has replaced are no error.
-func ListPointsForBackup(reader *archive.Reader, backup Manifest) ([]RestorePoint, error) {
-	points, err := ListRestorePoints(reader, backup.Realm)
-	lineage := backup.state.archive.findLog(backup.Realm).Lineage
-	isNeeded := func(history api.HistoryID) bool { return !lineage.Contains(history) || lineage.HistoryID() == history }
-	if damage, isDamaged := errors.AsType[*archive.DamagedManifestError](err); isDamaged && !slices.ContainsFunc(damage.Histories, isNeeded) {
-		return points, nil
-	}
-	return points, err
+// ListRestoreCandidates is ListNeededPoints for ChooseRestorePoint.
+func ListRestoreCandidates(reader *archive.Reader, realm string, history api.HistoryID) ([]RestorePoint, error) {
+	return ListNeededPoints(reader, realm, func(damaged api.HistoryID) bool { return history == api.CurrentHistory || history == damaged })
 }
 
 func (p RestorePoint) lineage() Lineage { return p.state.archive.findLog(p.Realm).Lineage }
@@ -75,37 +71,6 @@ func (p RestorePoint) continues(earlier RestorePoint) bool {
 	}
 	hasMark, _ := p.HasMark(MergeLogName, earlier.MergeMark)
 	return hasMark
-}
-
-// IsLaterThan reports whether p has later own events than source, or more events of one of its mirrors. It is
-// false if p is known to be of another fleet, or of a history that source has itself replaced.
-func (p RestorePoint) IsLaterThan(source Manifest) bool {
-	lineage := source.state.archive.findLog(source.Realm).Lineage
-	if len(lineage) > 0 && (!p.lineage().Contains(lineage[0].HistoryID()) || lineage.Contains(p.HistoryID())) {
-		return false
-	}
-	return p.CommitTime().After(source.CommitTime()) || slices.ContainsFunc(source.state.histories, func(mirrored History) bool {
-		index := p.state.findLogName(mirrored.LogName())
-		return index >= 0 && p.state.histories[index].Watermark.Position > mirrored.Watermark.Position
-	})
-}
-
-// CheckForkArchives refuses to replace the logs of backup with those of p if it has a fork archive that p lacks. No site resends one.
-func (p RestorePoint) CheckForkArchives(backup Manifest) error {
-	for _, mirrored := range backup.state.histories {
-		if index := p.state.findLogName(mirrored.LogName()); mirrored.IsArchive() && (index < 0 || !p.state.histories[index].IsArchive()) {
-			return api.Errorf(api.CodeFailedPrecondition, "the backup has the fork archive %s, which the archive's restore point lacks; "+
-				"pass --ignore-copies '*' to restore only the backup, or use --from-archive", mirrored.Name)
-		}
-	}
-	return nil
-}
-
-// ChooseLatestHistory returns the point with the most restores in its lineage, and among those with the latest event.
-func ChooseLatestHistory(points []RestorePoint) RestorePoint {
-	return slices.MaxFunc(points, func(a, b RestorePoint) int {
-		return cmp.Or(cmp.Compare(len(a.lineage()), len(b.lineage())), a.CommitTime().Compare(b.CommitTime()))
-	})
 }
 
 // ChooseRestorePoint returns the point of history or, for api.CurrentHistory, the only one that no other continues.
@@ -148,7 +113,7 @@ func (p RestorePoint) HasMirror(origin string) bool { return p.state.findHistory
 
 // PlanMirrorBackup returns the manifest and the log of a backup of origin, for which HasMirror must be true.
 func (p RestorePoint) PlanMirrorBackup(origin string) (Manifest, *indexedlog.Log, error) {
-	history := &p.state.histories[p.state.findHistory(origin)]
+	history := p.state.histories[p.state.findHistory(origin)]
 	log, err := p.reader.LoadLog(archive.FindLog(p.Logs, history.LogName()))
 	if err == nil {
 		err = checkRestorable(log, origin, history.Watermark.Position)
@@ -164,13 +129,13 @@ func (p RestorePoint) PlanMirrorBackup(origin string) (Manifest, *indexedlog.Log
 // AddRestorePoint replaces AddBlock for the Staging of the manifest of point. Of each mirror and the merge log it downloads only the events
 // after the last segment. It calls runAll with the count of logs and a function that stages one, which may run concurrently.
 func (s *Staging) AddRestorePoint(point RestorePoint, runAll func(count int, stage func(logIndex int) error) error) error {
-	s.IsFullBackup = true
+	s.IsFullBackup, s.hasOwnEvents = true, true
 	state := &s.manifest.state
-	state.histories = slices.Clone(state.histories)
+	state.histories = copyHistories(state.histories)
 	state.archive.mergeFloor = state.archive.findLog(MergeLogName).Catalog.End
 	starts := []event.Mark{s.manifest.Floor(), state.archive.mergeFloor}
 	for index := range state.histories {
-		history := &state.histories[index]
+		history := state.histories[index]
 		state.releasePrefix(history, state.findReleasableEnd(history))
 		starts = append(starts, history.Placement.Released())
 	}
@@ -201,49 +166,4 @@ func (s *Staging) downloadLog(point RestorePoint, target Log, start, end event.M
 		return err
 	}
 	return checkReaches(target.Name, log, end)
-}
-
-// WithOwnEnd returns m with the end of the own log in later.
-func (m Manifest) WithOwnEnd(later Manifest) Manifest {
-	m.OwnMark, m.state.ownEnd, m.state.commitTime = later.OwnMark, later.state.ownEnd, later.state.commitTime
-	return m
-}
-
-// NewUnrelatedPointError refuses a backup without mirrors that neither precedes nor continues the restore point.
-func NewUnrelatedPointError() error {
-	return api.Errorf(api.CodeFailedPrecondition, "the archive has mirrors or deleted events that this source lacks, and the source does not continue its restore point; use --from-archive, or pass --ignore-copies '*'")
-}
-
-// ContinueRestorePoint follows AddRestorePoint. The function readBlocks passes it the blocks of backup, which has no merged order.
-// Each log of backup that continues that of point extends it.
-func (s *Staging) ContinueRestorePoint(point RestorePoint, backup Manifest, readBlocks func(add func(logIndex int, raw []byte, header eventlog.Header) error) error) error {
-	own, pointEnd := s.machine.own, s.ownMark
-	extensions, err := s.openMirrorExtensions(backup)
-	if err != nil {
-		return err
-	}
-	err = readBlocks(func(logIndex int, raw []byte, header eventlog.Header) error {
-		if extension, found := extensions[logIndex]; found {
-			return s.extendMirror(extension, raw, header)
-		}
-		if logIndex > 0 || header.End.Position <= pointEnd.Position {
-			return nil
-		}
-		if header.Previous.Position <= pointEnd.Position && !own.Contains(header.Previous) {
-			return NewUnrelatedPointError()
-		}
-		return s.AddBlock(logIndex, raw, header)
-	})
-	for _, extension := range extensions {
-		if err == nil {
-			err = s.finishMirrorExtension(point, extension)
-		}
-	}
-	if err != nil {
-		return err
-	}
-	if !own.Contains(pointEnd) {
-		return NewUnrelatedPointError()
-	}
-	return s.runStep(s.adoptOwnEnd)
 }

@@ -29,8 +29,7 @@ func (r *archivedRealm) restartWithEmptyStore(isNewArchive bool) {
 	r.openNode(r.fs)
 	require.NoError(r.t, r.Restore(manifest))
 	if isNewArchive {
-		require.NoError(r.t, r.objects.Create(r.t.Context(), "new-archive", nil))
-		r.Commit(r.uploadView())
+		r.repairArchive()
 	}
 }
 
@@ -115,14 +114,13 @@ func TestNewArchiveContinuesAfterADeletionDuringItsFirstUpload(t *testing.T) {
 	r.Commit(r.uploadView())
 	r.Commit(machine.EncodeRelease("site.0", r.View().ArchivedLog("site.0").Catalog.End))
 	r.objects = new(objectstoretest.Memory)
-	require.NoError(t, r.objects.Create(t.Context(), "new-archive", nil))
 	r.objects.Intercept = func(operation, key string, run func() error) error {
 		if operation == "create" && strings.Contains(key, "site.0-2049-") {
 			return errors.New("the second batch fails")
 		}
 		return run()
 	}
-	_, err := r.tryUpload()
+	_, err := r.tryRepair()
 	require.ErrorContains(t, err, "the second batch fails")
 
 	manifest := r.SaveCheckpoint()
@@ -136,7 +134,7 @@ func TestNewArchiveContinuesAfterADeletionDuringItsFirstUpload(t *testing.T) {
 	require.NoError(t, r.Restore(manifest))
 	r.site.AppendEvents("later", 10)
 	r.Mirror(r.site, r.site.View().Position())
-	r.Commit(r.uploadView())
+	r.repairArchive()
 	require.Equal(t, r.site.View().Position(), r.View().ArchivedLog("site.0").Mark.Position)
 }
 
@@ -175,12 +173,12 @@ func copyObjects(t *testing.T, source, target *objectstoretest.Memory, substring
 	}
 }
 
-// restartWith restarts the node with empty caches on objects, which it declares a new archive.
+// restartWith restarts the node with empty caches on objects.
 func (r *archivedRealm) restartWith(objects *objectstoretest.Memory, manifest []byte) {
 	mirror, err := r.MirrorLog("site")
 	require.NoError(r.t, err)
 	_, err = mirror.Sync()
-	require.NoError(r.t, errors.Join(err, r.Close(), objects.Replace(r.t.Context(), "new-archive", nil)))
+	require.NoError(r.t, errors.Join(err, r.Close()))
 	r.objects = objects
 	r.openNode(r.fs)
 	require.NoError(r.t, r.Restore(manifest))
@@ -208,7 +206,7 @@ func TestNewArchiveKeepsTheSegmentsOfAnEarlierCopy(t *testing.T) {
 		lostStores = append(lostStores, r.objects)
 		r.restartWith(earlierCopy, manifest)
 		r.Mirror(r.site, end+1610)
-		r.Commit(r.uploadView())
+		r.repairArchive()
 		require.Equal(t, end+1610, r.View().ArchivedLog("site.0").Mark.Position)
 		require.NoError(t, errors.Join(readAfter(0), readAfter(api.Cursor(end)-200)))
 		require.True(t, event.IsLost(readAfter(api.Cursor(end)+100)))
@@ -225,6 +223,7 @@ func TestNewArchiveKeepsTheSegmentsOfAnEarlierCopy(t *testing.T) {
 		copyObjects(t, lost, r.objects, "/segments/")
 	}
 	r.restartWith(r.objects, r.SaveCheckpoint())
+	r.repairArchive()
 	require.Len(t, r.Replay(api.ReadEventsRequest{Realm: "site"}), 5310)
 }
 
@@ -241,19 +240,4 @@ func TestReplaySinceNeedsNoArchiveOnANodeWithoutLocalEvents(t *testing.T) {
 	page, err := r.View().WithRemoteMirrors().ReadEvents(api.ReadEventsRequest{Realm: "site", Filter: api.Filter{Since: recent[0].Time}})
 	require.NoError(t, err)
 	require.Equal(t, recent[0].ID, page.Events[len(page.Events)-1].ID)
-}
-
-func TestKnownIssueCutOffSiteKeepsTheEventsThatHeadquartersHasLostWithItsArchive(t *testing.T) {
-	// The site knows the same as one whose uplink still has its archive.
-	site := openSmallFiles(t, nil, nil)
-	for range 4 {
-		site.AppendEvents("event", 600)
-	}
-	site.Commit(machine.EncodeUpstreamArchived(site.ReadMark(2000)))
-	_, err := site.View().CheckUpstreamLoss()
-	require.Error(t, err)
-	planner := machine.FloorPlanner{MeasureLog: func(machine.Log) int64 { return 1 << 30 }, MeasureExcess: func() int64 { return 1 << 30 }}
-	limits, err := planner.PlanFloors(site.View())
-	require.NoError(t, err)
-	knownissue.ExpectFailure(t, limits["site"] == 0, "a site that cannot ask its uplink deletes what was once reported as archived")
 }

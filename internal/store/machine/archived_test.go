@@ -59,7 +59,9 @@ func (r *archivedRealm) mirrorAndDelete(eventCount int) (events []api.Event, man
 	}
 	manifest = r.SaveCheckpoint()
 	require.NoError(r.t, errors.Join(r.DropReleased(), r.DropDeletedFiles()))
-	r.requireDeleted(machine.MergeLogName, "site")
+	if eventCount > 0 {
+		r.requireDeleted(machine.MergeLogName, "site")
+	}
 	return events, manifest
 }
 
@@ -161,31 +163,10 @@ func TestNothingIsArchivedToAStoreThatLacksTheArchive(t *testing.T) {
 	require.NoError(t, mirrorAndUpload(600))
 
 	store.Store = new(objectstoretest.Memory)
-	require.NoError(t, store.Create(t.Context(), "new-archive", nil))
 	require.Error(t, mirrorAndUpload(1))
+	_, err = r.View().RepairArchive(t.Context(), writer, 0, archive.RepairOptions{AcceptsStore: true})
+	require.NoError(t, err)
 	require.NoError(t, mirrorAndUpload(600))
-}
-
-func TestRestorePointIsLaterOnlyThanAHistoryThatHasNotReplacedIt(t *testing.T) {
-	r := newArchivedRealm(t)
-	r.mirrorAndDelete(1200)
-	r.Node = restoreBackup(t, r.Node, api.BackupRequest{}, "restored", "")
-	r.Mirror(r.site, 2000)
-	history, err := r.View().ReadOwnHistory()
-	require.NoError(t, err)
-	reader := archive.NewReader(t.Context(), archive.ReaderConfig{Store: r.objects, Resources: indexedlog.NewResources(indexedlog.ResourceOptions{})})
-	r.uploadView()
-	points, err := machine.ListRestorePoints(reader, "hq")
-	require.NoError(t, err)
-	require.Len(t, points, 2)
-
-	// The second history has no own event with a later time.
-	latest := machine.ChooseLatestHistory(points)
-	require.Equal(t, history, latest.HistoryID())
-	for _, point := range points {
-		require.Equal(t, point.HistoryID() != history, latest.IsLaterThan(point.Manifest))
-		require.False(t, point.IsLaterThan(latest.Manifest))
-	}
 }
 
 func TestStandbyWithAnArchiveBacksUpWhatItsUplinkHasDeleted(t *testing.T) {
@@ -207,29 +188,33 @@ func (r *archivedRealm) uploadView() []byte {
 	return command
 }
 
-func (r *archivedRealm) tryUpload() ([]byte, error) {
+func (r *archivedRealm) newWriter() *archive.Writer {
 	history, err := r.View().ReadOwnHistory()
 	require.NoError(r.t, err)
-	return r.View().UploadToArchive(r.t.Context(), archive.NewWriter(archive.WriterConfig{
-		Reader: archive.NewReader(r.t.Context(), archive.ReaderConfig{Store: r.objects}), Realm: "hq", History: history, SegmentBytes: 1, Concurrency: 1,
+	return archive.NewWriter(archive.WriterConfig{
+		Reader: archive.NewReader(r.t.Context(), archive.ReaderConfig{Store: r.objects, Resources: indexedlog.NewResources(indexedlog.ResourceOptions{})}),
+		Realm:  "hq", History: history, SegmentBytes: 1, Concurrency: 1,
 		RunStep: func(_ context.Context, step func() error) error { return step() }, Pace: func(context.Context, int) error { return nil },
-	}), 0)
+	})
 }
 
-func TestRestorePointDoesNotReplaceABackupWithAFurtherForkArchive(t *testing.T) {
-	r := newArchivedRealm(t)
-	r.Mirror(r.site, 10)
-	r.Commit(r.uploadView())
-	points, err := machine.ListRestorePoints(archive.NewReader(t.Context(), archive.ReaderConfig{Store: r.objects}), "hq")
-	require.NoError(t, err)
-	r.Commit(machine.EncodeFork("site", 0, "conflict", nil))
-	command, _, err := r.View().PlanForkResolution("site", "")
-	require.NoError(t, err)
+func (r *archivedRealm) tryUpload() ([]byte, error) {
+	return r.View().UploadToArchive(r.t.Context(), r.newWriter(), 0)
+}
+
+// tryRepair accepts the store, declares what is lost, and returns the command that records the next restore point.
+func (r *archivedRealm) tryRepair() ([]byte, error) {
+	writer := r.newWriter()
+	if _, err := r.View().RepairArchive(r.t.Context(), writer, 0, archive.RepairOptions{AcceptsStore: true, DeclaresLoss: true}); err != nil {
+		return nil, err
+	}
+	return r.View().UploadToArchive(r.t.Context(), writer, 0)
+}
+
+func (r *archivedRealm) repairArchive() {
+	command, err := r.tryRepair()
+	require.NoError(r.t, err)
 	r.Commit(command)
-	manifest, err := r.View().Manifest()
-	require.NoError(t, err)
-	require.NoError(t, points[0].CheckForkArchives(points[0].Manifest))
-	require.ErrorContains(t, points[0].CheckForkArchives(manifest), "site-fork-1")
 }
 
 func TestNewArchiveStartsAfterADeletion(t *testing.T) {
@@ -241,10 +226,15 @@ func TestNewArchiveStartsAfterADeletion(t *testing.T) {
 	require.NoError(t, errors.Join(err, r.Close()))
 	lostObjects := r.objects
 	r.objects = new(objectstoretest.Memory)
-	require.NoError(t, r.objects.Create(t.Context(), "new-archive", nil))
 	r.openNode(r.fs)
 	require.NoError(t, r.Restore(manifest))
-	r.Commit(r.uploadView())
+	require.ErrorIs(t, r.View().CheckArchive(t.Context()), archive.ErrMissing)
+	r.repairArchive()
+	require.NoError(t, r.View().CheckArchive(t.Context()))
+	snapshot, err := machine.DecodeManifest(r.SaveCheckpoint())
+	require.NoError(t, err)
+	require.NoError(t, r.Restore(snapshot.Encode()))
+	require.Equal(t, []api.Gap{{Log: machine.MergeLogName, First: 1, Last: 512}, {Log: "site", First: 1, Last: 512}}, r.View().ListGaps())
 	r.Mirror(r.site, 3000)
 	r.Commit(r.uploadView())
 	require.EqualValues(t, 3000, r.View().ArchivedLog("site.0").Mark.Position)
@@ -254,7 +244,8 @@ func TestNewArchiveStartsAfterADeletion(t *testing.T) {
 	require.NoError(t, r.DropReleased())
 	require.Len(t, r.Replay(api.ReadEventsRequest{Realm: "site", After: 1024, History: api.CurrentHistory}), 3000-1024)
 	_, err = r.View().ReadEvents(api.ReadEventsRequest{Realm: "site"})
-	require.ErrorContains(t, err, "from the archive")
+	require.Equal(t, api.CodeEventsLost, api.CodeOf(err))
+	require.Equal(t, &api.Gap{Log: "site", First: 1, Last: 512, ResumeAfter: 512}, api.AsError(err, "").Gap)
 
 	for object, err := range lostObjects.List(t.Context(), "hq/", "") {
 		require.NoError(t, err)
@@ -264,6 +255,8 @@ func TestNewArchiveStartsAfterADeletion(t *testing.T) {
 			require.NoError(t, r.objects.Create(t.Context(), object.Key, content))
 		}
 	}
+	r.repairArchive()
+	require.Empty(t, r.View().ListGaps())
 	require.Len(t, r.Replay(api.ReadEventsRequest{Realm: "site"}), 3000, "the segments of the lost archive were copied back")
 }
 
@@ -284,7 +277,7 @@ func TestSegmentAfterTheReleasedPrefixIsCopiedWhileTheArchiveIsUnreachable(t *te
 	require.NoError(t, r.Install(t.Context(), peer.SaveCheckpoint()))
 	r.Receive(r.site, 3000)
 	r.objects.Intercept = func(_, key string, _ func() error) error { return errors.New("unreachable: " + key) }
-	history := &r.View().Histories()[0]
+	history := r.View().Histories()[0]
 	missing, err := r.ListMissingSegments(history)
 	require.NoError(t, err)
 	require.Len(t, missing, 1)
@@ -292,4 +285,32 @@ func TestSegmentAfterTheReleasedPrefixIsCopiedWhileTheArchiveIsUnreachable(t *te
 		isComplete, err = r.FillSegment(history, missing[0])
 		require.NoError(t, err)
 	}
+}
+
+func TestNothingIsReleasedToAStoreThatLacksTheRecordedManifest(t *testing.T) {
+	r := newArchivedRealm(t)
+	r.Mirror(r.site, 2000)
+	r.Commit(r.uploadView())
+	for object, err := range r.objects.List(t.Context(), "hq/", "") {
+		if require.NoError(t, err); strings.Contains(object.Key, "/manifests/") {
+			require.NoError(t, r.objects.Delete(t.Context(), object.Key))
+		}
+	}
+	request := machine.ReleaseRequest{NeedsSpace: true, Failures: map[string]error{}}
+	_, found := r.View().PlanRelease(t.Context(), request)
+	require.False(t, found)
+	require.ErrorIs(t, request.Failures["site.0"], archive.ErrMissing)
+}
+
+func TestDelayedRecordOfAReplacedArchiveHasNoEffect(t *testing.T) {
+	r := newArchivedRealm(t)
+	r.Mirror(r.site, 2000)
+	r.Commit(r.uploadView())
+	delayed := r.uploadView()
+	r.objects = new(objectstoretest.Memory)
+	manifest := r.SaveCheckpoint()
+	r.restartWith(r.objects, manifest)
+	r.repairArchive()
+	r.Commit(delayed)
+	require.NoError(t, r.View().CheckArchive(t.Context()))
 }

@@ -30,18 +30,60 @@ const (
 	commandUpstreamArchived
 	commandRetirement
 	commandFloor
+	commandClassifiedWatermarks
+	commandIdentifiedArchived
+	commandMirrorSkip
+	commandSkippingAppend
+	commandPriority
+	commandPromotion
+	commandSupersession
+	commandRoleChange
 )
 
-// firstV2Command is the lowest kind that requires format.V2.
-const firstV2Command = commandDiskState + 1
+func isAppendCommand(command []byte) bool {
+	return len(command) > 0 && (command[0] == commandAppend || command[0] == commandSkippingAppend)
+}
+
+// These are the lowest kinds that require each format version.
+const (
+	firstV2Command = commandDiskState + 1
+	firstV3Command = commandFloor + 1
+)
 
 // CheckCommandFormat refuses command if a member of the realm might be unable to apply it.
 func (v *View) CheckCommandFormat(command []byte) error {
-	if command[0] >= firstV2Command && v.state.format < format.V2 {
+	if required := FindCommandFormat(command); v.state.format < required {
 		return api.Errorf(api.CodeFailedPrecondition, "the request needs format version %d, but realm %q has version %d; upgrade every node that `realmlog status` lists",
-			format.V2, v.machine.realm, v.state.format)
+			required, v.machine.realm, v.state.format)
 	}
 	return nil
+}
+
+// CheckAppendFormat is CheckCommandFormat for the command of appends.
+func (v *View) CheckAppendFormat(appends []api.StreamAppend) error {
+	// A node that has applied nothing does not know the realm's version.
+	if v.Position() == 0 && api.HasSkippingPart(appends) {
+		return api.Errorf(api.CodeUnavailable, "this node does not have the log of realm %q yet", v.machine.realm)
+	}
+	return v.CheckCommandFormat([]byte{selectAppendKind(appends)})
+}
+
+func selectAppendKind(appends []api.StreamAppend) byte {
+	if api.HasSkippingPart(appends) {
+		return commandSkippingAppend
+	}
+	return commandAppend
+}
+
+// FindCommandFormat returns the lowest format version whose nodes can apply command.
+func FindCommandFormat(command []byte) format.Version {
+	switch {
+	case command[0] >= firstV3Command:
+		return format.V3
+	case command[0] >= firstV2Command:
+		return format.V2
+	}
+	return format.V1
 }
 
 // Proposal is a command with the receiver of its outcome. It implements consensus.Proposal.
@@ -96,7 +138,7 @@ func EncodeAppend(appends []api.StreamAppend) []byte {
 }
 
 func encodeAppendInto(buffer []byte, appends []api.StreamAppend) []byte {
-	return event.EncodeAppends(append(buffer, commandAppend), appends)
+	return event.EncodeAppends(append(buffer, selectAppendKind(appends)), appends)
 }
 
 // estimateCommandBytes returns an upper bound of the size of the command for appends.
@@ -135,21 +177,46 @@ func ValidateAppend(realm string, appends []api.StreamAppend) error {
 
 // EncodeWatermarks returns the command that applies each watermark whose conditions hold.
 func EncodeWatermarks(watermarks []Watermark) []byte {
-	kind := commandWatermarks
-	if slices.ContainsFunc(watermarks, func(watermark Watermark) bool { return watermark.Epoch > 0 }) {
-		kind = commandPlacedWatermarks
+	switch {
+	case slices.ContainsFunc(watermarks, func(watermark Watermark) bool { return watermark.unwatchedCount > 0 }):
+		return encodeClassifiedWatermarks(watermarks)
+	case slices.ContainsFunc(watermarks, func(watermark Watermark) bool { return watermark.Epoch > 0 }):
+		return bincodec.AppendList([]byte{commandPlacedWatermarks}, watermarks, appendPlacedWatermark)
 	}
-	return bincodec.AppendList([]byte{kind}, watermarks, func(buffer []byte, watermark Watermark) []byte {
-		if kind == commandPlacedWatermarks {
-			buffer = binary.AppendUvarint(buffer, watermark.Epoch)
-		}
-		buffer = appendOriginHeader(buffer, watermark.Origin, watermark.Generation)
-		buffer = event.AppendMark(event.AppendMark(buffer, watermark.Previous), watermark.Mark)
-		if watermark.shared.Position == 0 {
-			return bincodec.AppendBool(buffer, false)
-		}
-		return event.AppendMark(bincodec.AppendBool(buffer, true), watermark.shared)
-	})
+	return bincodec.AppendList([]byte{commandWatermarks}, watermarks, appendWatermark)
+}
+
+// DecodeWatermarks decodes what EncodeWatermarks returned.
+func DecodeWatermarks(command []byte) ([]Watermark, error) {
+	reader := bincodec.NewReader(command)
+	watermarks := readWatermarks(reader.Byte(), reader)
+	return watermarks, reader.Finish()
+}
+
+func readWatermarks(kind byte, reader *bincodec.Reader) []Watermark {
+	switch kind {
+	case commandWatermarks:
+		return bincodec.ReadList(reader, readWatermark)
+	case commandPlacedWatermarks:
+		return bincodec.ReadList(reader, readPlacedWatermark)
+	case commandClassifiedWatermarks:
+		return bincodec.ReadList(reader, readClassifiedWatermark)
+	}
+	reader.Fail()
+	return nil
+}
+
+func appendPlacedWatermark(buffer []byte, watermark Watermark) []byte {
+	return appendWatermark(binary.AppendUvarint(buffer, watermark.Epoch), watermark)
+}
+
+func appendWatermark(buffer []byte, watermark Watermark) []byte {
+	buffer = appendOriginHeader(buffer, watermark.Origin, watermark.Generation)
+	buffer = event.AppendMark(event.AppendMark(buffer, watermark.Previous), watermark.Mark)
+	if watermark.shared.Position == 0 {
+		return bincodec.AppendBool(buffer, false)
+	}
+	return event.AppendMark(bincodec.AppendBool(buffer, true), watermark.shared)
 }
 
 func readPlacedWatermark(reader *bincodec.Reader) Watermark {

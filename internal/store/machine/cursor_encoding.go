@@ -52,7 +52,7 @@ func (c *cursorEncoding) decodeAfter(v *View, request *api.ReadEventsRequest, to
 			return index, c.abandoned[count:], nil
 		}
 	}
-	if request.Stale && slices.ContainsFunc(v.state.histories, func(h History) bool { return !h.IsArchive() && (h.Fork != "" || !h.hasDiverged()) }) {
+	if request.Stale && slices.ContainsFunc(v.state.histories, func(h *History) bool { return !h.IsArchive() && (h.Fork != "" || !h.hasDiverged()) }) {
 		return 0, nil, api.Errorf(api.CodeUnavailable, "cursor %d may follow a resolved fork that this node has not applied yet; a linearizable read tells whether it is valid", request.After)
 	}
 	refusal := api.Errorf(api.CodeFailedPrecondition, "cursor %d belongs to another history, or is past the end of this one: realm %q may have been restored or founded again; "+
@@ -146,7 +146,7 @@ func (v *View) buildFilteredRanges(found *source, cache *readCache) cursorRanges
 func (v *View) findKeptEnd(found *source, counts mergelog.Counts) api.Position {
 	sharedEnd := history.Unbounded
 	for index := v.state.findHistory(found.name); index >= 0; index-- {
-		mirrored := &v.state.histories[index]
+		mirrored := v.state.histories[index]
 		if mirrored.Realm != found.realm || !mirrored.hasDiverged() {
 			continue
 		}

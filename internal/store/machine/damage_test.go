@@ -184,7 +184,7 @@ func TestDamageAcrossTheEndOfAnArchiveIsFetchedAgain(t *testing.T) {
 	eventlogtest.FlipBit(t, fs, segmentPath, 100)
 	require.NotEmpty(t, eventlogtest.FindDamage(t, log.EventLog()))
 
-	require.NoError(t, hq.FillArchive(t.Context(), &hq.View().Histories()[0]))
+	require.NoError(t, hq.FillArchive(t.Context(), hq.View().Histories()[0]))
 	require.NoError(t, hq.View().CheckMirrorsCaughtUp())
 }
 

@@ -7,7 +7,7 @@ import (
 
 // DecodeAppendCommand returns nil if command is not an append.
 func DecodeAppendCommand(command []byte) []api.StreamAppend {
-	if len(command) == 0 || command[0] != commandAppend {
+	if !isAppendCommand(command) {
 		return nil
 	}
 	appends, err := event.DecodeAppends(command[1:], nil)

@@ -2,6 +2,7 @@ package machine
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -17,7 +18,26 @@ func (v *View) OpenSnapshot(name string) (export.Snapshot, error) {
 	if found.log == nil {
 		return export.Snapshot{}, err
 	}
-	return export.Snapshot{Log: v.machine.wrapLog(&found), End: found.readable}, err
+	return v.newSnapshot(&found), err
+}
+
+// OpenMirrorSnapshots returns OpenSnapshot of each mirror that has a log, by realm.
+func (v *View) OpenMirrorSnapshots() (mirrors map[string]export.Snapshot, failures error) {
+	mirrors = make(map[string]export.Snapshot, len(v.state.histories))
+	for index := range v.state.histories {
+		if history := v.state.histories[index]; !history.IsArchive() {
+			found, err := v.openHistory(history)
+			failures = errors.Join(failures, err)
+			if found.log != nil {
+				mirrors[history.Realm] = v.newSnapshot(&found)
+			}
+		}
+	}
+	return mirrors, failures
+}
+
+func (v *View) newSnapshot(found *source) export.Snapshot {
+	return export.Snapshot{Log: v.machine.wrapLog(found), End: found.readable, WatchedEnd: found.findWatchedEnd(), Format: v.state.format}
 }
 
 func (m *Machine) wrapLog(found *source) *export.Log {

@@ -29,11 +29,8 @@ func (v *View) markIfFiltered(token *history.Token, origin string) error {
 	if origin == v.machine.realm || point.Holder != 0 {
 		return nil
 	}
-	for index := range v.state.histories {
-		mirrored := &v.state.histories[index]
-		if mirrored.Realm != origin {
-			continue
-		}
+	for _, index := range v.listHistoryIndexes(origin) {
+		mirrored := v.state.histories[index]
 		found, err := v.openHistory(mirrored)
 		if err != nil {
 			return err
@@ -75,7 +72,7 @@ func (v *View) canDifferFromEarlierCopy(found *source) (bool, error) {
 }
 
 // adoptFilteredPoints refuses a point of another filtered copy. If it accepts one of an
-// earlier history of this realm, it clears the cursor in request, which may be beyond the kept part.
+// earlier history of this realm, it clears the cursor of a full token in request, which may be beyond the kept part.
 func (v *View) adoptFilteredPoints(token *history.Token, request *api.ReadEventsRequest) error {
 	for index, point := range token.Points {
 		if point.Holder == 0 || request.Realm != "" && request.Realm != point.Realm {
@@ -92,7 +89,10 @@ func (v *View) adoptFilteredPoints(token *history.Token, request *api.ReadEvents
 		if err := v.checkPointKept(point, lineage); err != nil {
 			return err
 		}
-		token.Points[index].Holder, request.After, request.History = lineage.Latest(), 0, 0
+		token.Points[index].Holder = lineage.Latest()
+		if !token.IsCompact {
+			request.After, request.History = 0, 0
+		}
 	}
 	return nil
 }
@@ -120,4 +120,17 @@ func newOtherCopyError(point history.Point, cause string) error {
 		Code: api.CodeFailedPrecondition, Lost: &api.LostRange{Realm: point.Realm, First: 1, Last: point.Position},
 		Message: cause + ", where the exported events have another order; discard what was derived from them, and read again from an earlier token or from the start",
 	}
+}
+
+// listHistoryIndexes returns the indexes of the archives of origin and of its mirror, in rising order.
+func (v *View) listHistoryIndexes(origin string) (indexes []int) {
+	if index := v.state.findHistory(origin); index >= 0 && v.state.histories[index].Number == 0 {
+		return []int{index}
+	}
+	for index := range v.state.histories {
+		if v.state.histories[index].Realm == origin {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
 }

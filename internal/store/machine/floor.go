@@ -3,7 +3,6 @@ package machine
 import (
 	"encoding/binary"
 	"errors"
-	"slices"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/bincodec"
@@ -13,7 +12,6 @@ import (
 	"github.com/kolvana/realmlog/internal/log/checkpoint"
 	"github.com/kolvana/realmlog/internal/log/eventlog"
 	"github.com/kolvana/realmlog/internal/log/indexedlog"
-	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
 
 // The floor ends the deleted prefix of the own log. It is replicated, and an append is evaluated against
@@ -75,10 +73,12 @@ func (b *batch) applyFloors(reader *bincodec.Reader) {
 	if api.Position(reader.Uvarint()) != b.state.sumLastPages() {
 		return
 	}
-	b.state.deleted, b.state.histories, b.changedHistories, b.hasNewFloor = own, slices.Clone(b.state.histories), true, true
+	b.state.deleted = own
+	b.hasNewFloor = true
+	b.editHistoryList()
 	for index := range min(len(mirrors), len(b.state.histories)) {
-		if history := &b.state.histories[index]; !history.Placement.IsPlaced() {
-			history.Deleted = mirrors[index]
+		if !b.state.histories[index].Placement.IsPlaced() {
+			b.editHistoryAt(index).Deleted = mirrors[index]
 		}
 	}
 }
@@ -116,7 +116,7 @@ func (b *batch) isOmitted(stream string) (bool, error) {
 	if isOmitted, err := b.own.IsOmitted(b.deleted, stream, b.storedEnd); !isOmitted {
 		return false, err
 	}
-	anchor, _, _ := model.SplitSerial(stream)
+	anchor, _, _ := b.policy.SplitSerial(stream)
 	_, isInBatch := b.lastIndexes[anchor]
 	return !isInBatch, nil
 }
@@ -177,6 +177,12 @@ func (m *Machine) AcceptSnapshot(encoded []byte) bool {
 }
 
 func abandonEntries(entries []core.Entry) error {
+	failProposals(entries)
+	return core.ErrSuperseded
+}
+
+// failProposals answers the proposals of entries that this Machine does not evaluate.
+func failProposals(entries []core.Entry) {
 	for index := range entries {
 		for _, proposal := range entries[index].Proposals {
 			if proposal != nil {
@@ -184,7 +190,6 @@ func abandonEntries(entries []core.Entry) error {
 			}
 		}
 	}
-	return core.ErrSuperseded
 }
 
 // findLastAbsent returns the last position that the own log lacks, or 0.

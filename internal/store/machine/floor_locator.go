@@ -16,7 +16,7 @@ import (
 )
 
 // ErrNoUplink is the error of Config.CallUplink on a node that carries no working link.
-var ErrNoUplink = errors.New("no working uplink")
+var ErrNoUplink = errors.New("no working uplink that supports the request")
 
 // ownLocator is the indexedlog.Locator of the own log. It reads the deleted prefix from the realm's archive, or else through the uplink.
 type ownLocator struct{ machine *Machine }
@@ -57,7 +57,7 @@ func (l ownLocator) FindPrefixStart(prefix string, first, last api.Position) (ap
 
 // ReadsThroughUplink reports whether the realm has deleted events, and no archive of its own.
 func (v *View) ReadsThroughUplink() bool {
-	return len(v.state.archive.logs) == 0 && v.state.sumLastPages() > 0
+	return len(v.state.archive.logs) == 0 && v.hasDeletedEvents
 }
 
 // upstreamPrefix is the indexedlog.SegmentReader that reads the log of realm up to floor through the uplink.
@@ -71,17 +71,23 @@ func (p upstreamPrefix) locate() (eventlog.Range, indexedlog.SegmentReader, erro
 	return eventlog.Range{First: 1, Last: p.floor.Position}, p, nil
 }
 
-func (p upstreamPrefix) sendRequest(kind byte, body []byte) (response []byte, err error) {
-	config, request := &p.machine.config, append(event.AppendMark(bincodec.AppendBytes([]byte{kind}, p.realm), p.floor), body...)
-	response, err = p.machine.callUplink(request)
-	localErr := err
-	if err != nil && config.CallUplink != nil {
-		// Even if this node has an uplink, a peer may have one to another realm.
-		response, err = config.CallPeers(nil, append([]byte{requestUplink}, request...))
-	}
+func (p upstreamPrefix) sendRequest(kind byte, body []byte) ([]byte, error) {
+	response, err := p.machine.callAnyUplink(append(event.AppendMark(bincodec.AppendBytes([]byte{kind}, p.realm), p.floor), body...))
 	if err != nil {
-		cause := fmt.Errorf("%w; %w", localErr, err)
-		return nil, event.NewDeletedError(p.realm, p.floor.Position, cause, errors.Is(cause, peercall.ErrTransient))
+		return nil, event.NewDeletedError(p.realm, p.floor.Position, err, errors.Is(err, peercall.ErrTransient))
+	}
+	return response, nil
+}
+
+// callAnyUplink asks the peers even if this node has an uplink, because they may have one to another realm.
+func (m *Machine) callAnyUplink(request []byte) ([]byte, error) {
+	response, localErr := m.callUplink(request)
+	if localErr == nil || m.config.CallUplink == nil {
+		return response, localErr
+	}
+	response, err := m.config.CallPeers(nil, append([]byte{requestUplink}, request...))
+	if err != nil {
+		return nil, fmt.Errorf("%w; %w", localErr, err)
 	}
 	return response, nil
 }
@@ -110,7 +116,8 @@ func (v *View) ServeUplinkRequest(request []byte, authorize func(origin string) 
 		return nil, err
 	}
 	if kind == requestLossCheck {
-		return v.serveLossCheck(origin, floor.Position)
+		// Without this answer, a realm of format version 2 deletes up to a mark that it remembers, which nothing has read back.
+		return bincodec.AppendBool(nil, true), nil
 	}
 	log, err := v.findLogWithMark(origin, floor)
 	if err != nil {

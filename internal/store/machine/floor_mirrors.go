@@ -6,56 +6,84 @@ import (
 	"strings"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/log/checkpoint"
 	loghistory "github.com/kolvana/realmlog/internal/log/history"
-	"github.com/kolvana/realmlog/internal/orchestrator/model"
+	"github.com/kolvana/realmlog/internal/log/indexedlog"
+	"github.com/kolvana/realmlog/internal/retention"
 )
 
 // A realm without an archive gives its mirrors a floor too. The pages of their checkpoints
 // are in the own log, so they are all written again whenever its floor rises.
 
-// mirrorPolicy is the checkpoint.Policy of a mirror. Deleted events cannot be read again, so it keeps all that builds may need.
-type mirrorPolicy struct{}
+// mirrorPolicy is the checkpoint.Policy of a mirror.
+type mirrorPolicy struct {
+	// application counts for the streams with streamPrefix.
+	application  retention.Counter
+	streamPrefix string
+}
 
-func (mirrorPolicy) CountKeptEvents(stream string) (api.Version, error) {
-	realm, _ := api.SplitStream(stream)
-	switch kind, _ := model.SplitStream(stream); {
-	case !strings.HasPrefix(stream, model.StreamPrefix(realm)):
-		return countKeptStoreEvents(stream), nil
-	case kind == model.KindRun || kind == model.KindQueue || stream == model.ClockStream(realm) || stream == model.InboxStream(realm):
-		return 1, nil
-	case kind == model.KindLog:
-		return 0, nil
+// newMirrorPolicy asks selector, which has the state at the end of the own log, about the prefix of log up to floor.
+func (w FloorWriter) newMirrorPolicy(selector retention.Selector, origin string, log *indexedlog.Log, floor, readable api.Position) (mirrorPolicy, error) {
+	application, err := selector.SelectMirrorEvents(retention.MirrorDeletion{
+		Origin: origin, Floor: floor,
+		ReadStream: func(request api.ReadStreamRequest) (page api.StreamPage, err error) {
+			err = w.RunStep(func() (err error) {
+				page, err = log.ReadStream(request, readable)
+				return err
+			})
+			event.RestoreResent(page.Events)
+			return page, err
+		},
+		VisitStreams: func(prefix string, visit func(string) error) error {
+			for after := ""; ; {
+				streams, err := log.ListStreams(prefix, after, api.MaxPageEvents, readable)
+				for index := 0; err == nil && index < len(streams); index++ {
+					after = streams[index].Stream
+					err = visit(after)
+				}
+				if err != nil || len(streams) == 0 {
+					return err
+				}
+			}
+		},
+	})
+	return mirrorPolicy{application: application, streamPrefix: w.Machine.config.RetentionPolicy.StreamPrefix(origin)}, err
+}
+
+func (p mirrorPolicy) CountKeptEvents(stream string) (api.Version, error) {
+	if strings.HasPrefix(stream, p.streamPrefix) {
+		return p.application.CountKeptEvents(stream)
 	}
-	return model.KeepAll, nil
+	return countKeptStoreEvents(stream), nil
 }
 
 func (mirrorPolicy) FindEndedSerial(string) (string, uint64, error) { return "", 0, nil }
 func (mirrorPolicy) EncodeState() ([]byte, error)                   { return nil, nil }
 
-// findDeletableEnd returns how much of a mirror no restore of its origin needs: of a filtered copy what is in archived,
+// findDeletableEnd returns how much of a mirror no restore of its origin needs: all of a filtered copy,
 // and of another copy what the origin has deleted itself.
-func (v *View) findDeletableEnd(history *History, archived loghistory.Prefix) (api.Position, error) {
-	if len(v.state.archive.logs) > 0 || v.UpstreamArchivedMark().Position == 0 || history.Placement.IsPlaced() || history.IsArchive() || history.Fork != "" {
+func (v *View) findDeletableEnd(history *History) (api.Position, error) {
+	if len(v.state.archive.logs) > 0 || v.machine.config.HasNoUplink || history.Placement.IsPlaced() || history.IsArchive() || history.Fork != "" {
 		return 0, nil
 	}
-	found, err := v.openCaughtUpHistory(history)
-	if err != nil || found.readable == 0 {
-		return 0, err
-	}
-	isFiltered, err := v.machine.wrapLog(&found).IsFiltered(found.readable)
+	found, isFiltered, err := v.openWholeMirror(history)
 	if err != nil {
 		return 0, err
 	}
-	if isFiltered {
-		lineage, err := loadLineage(found.log, history.Realm, found.readable)
-		if err != nil {
-			return 0, err
-		}
-		return min(found.readable, archived.End, findSharedEndWith(history, lineage, archived.History)), nil
+	if isFiltered || found.readable == 0 {
+		return found.readable, nil
 	}
 	origin, err := NewManifest(history.Realm, history.Watermark, v.CommitTime()).withLatestCheckpoint(found.log)
 	return origin.Floor().Position, err
+}
+
+func (v *View) openWholeMirror(history *History) (found source, isFiltered bool, err error) {
+	found, err = v.openCaughtUpHistory(history)
+	if err == nil && found.readable > 0 {
+		isFiltered, err = v.machine.wrapLog(&found).IsFiltered(found.readable)
+	}
+	return found, isFiltered, err
 }
 
 // findSharedEndWith returns the last position that a mirror with lineage can share with the log whose latest history is id.
@@ -96,13 +124,13 @@ func (m *Machine) skipToFloor(local *mirror, history *History) error {
 }
 
 // dropMirrorFiles deletes the files below the floors of histories.
-func (m *Machine) dropMirrorFiles(histories []History) (failures error) {
+func (m *Machine) dropMirrorFiles(histories []*History) (failures error) {
 	for index := range histories {
 		floor := histories[index].Deleted.Floor.Position
 		if floor == 0 {
 			continue
 		}
-		log, result, err := m.CheckHistory(&histories[index])
+		log, result, err := m.CheckHistory(histories[index])
 		if log != nil {
 			err = errors.Join(err, dropPrefix(log, result, floor))
 		}

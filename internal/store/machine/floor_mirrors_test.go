@@ -7,6 +7,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/knownissue"
+	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/log/history"
 	"github.com/kolvana/realmlog/internal/log/indexedlog"
 	"github.com/kolvana/realmlog/internal/log/placement"
@@ -14,28 +15,28 @@ import (
 	"github.com/kolvana/realmlog/internal/store/machine/machinetest"
 )
 
+// planMirrorLimit returns how much of its mirror node deletes if an archive has that log of history up to archivedEnd.
+func planMirrorLimit(node *machinetest.Node, history api.HistoryID, archivedEnd api.Position) api.Position {
+	planner := machinetest.NewFloorPlanner(node.View())
+	planner.ObtainPermit = func(request machine.PermitRequest) (machine.Permit, error) {
+		return machine.Permit{End: event.Mark{Position: min(request.Limit, archivedEnd)}, History: history}, nil
+	}
+	plan, _ := planner.PlanFloors(node.View())
+	return plan.Limits["site.0"]
+}
+
 func TestFilteredCopyIsDeletedOnlyOnceItsOriginHasArchivedIt(t *testing.T) {
 	node := machinetest.Open(t, machine.Config{Realm: ownRealm, Resources: indexedlog.NewResources(indexedlog.ResourceOptions{SegmentBytes: 1})})
 	node.Commit()
-	node.Commit(machine.EncodeUpstreamArchived(node.ReadMark(1)))
 	origin := newFilteredOrigin(t, 2000)
 	node.Mirror(origin, 2000)
-	planLimit := func(archived history.Prefix) api.Position {
-		planner := machine.FloorPlanner{
-			MeasureLog: func(machine.Log) int64 { return 1 << 30 }, MeasureExcess: func() int64 { return 1 << 30 },
-			FindArchivedPrefix: func(string) history.Prefix { return archived },
-		}
-		limits, err := planner.PlanFloors(node.View())
-		require.NoError(t, err)
-		return limits["site.0"]
-	}
 	mirroredHistory, laterHistory := readLineage(t, origin).HistoryID(), history.DeriveID("restored")
-	require.Zero(t, planLimit(history.Prefix{}))
-	require.EqualValues(t, 600, planLimit(history.Prefix{History: mirroredHistory, End: 600}))
-	require.Zero(t, planLimit(history.Prefix{History: laterHistory, End: 600}), "that history may have replaced the mirrored events")
+	require.Zero(t, planMirrorLimit(node, mirroredHistory, 0))
+	require.EqualValues(t, 600, planMirrorLimit(node, mirroredHistory, 600))
+	require.Zero(t, planMirrorLimit(node, laterHistory, 600), "that history may have replaced the mirrored events")
 
 	node.Commit(machine.EncodeAcceptances([]machine.Acceptance{{Origin: "site", History: laterHistory}}))
-	require.EqualValues(t, 600, planLimit(history.Prefix{History: laterHistory, End: 600}), "that history continues the mirror")
+	require.EqualValues(t, 600, planMirrorLimit(node, laterHistory, 600), "that history continues the mirror")
 }
 
 func TestFullNodeReadsTheStreamsOfAMirrorAboveItsFloor(t *testing.T) {
@@ -75,24 +76,14 @@ func TestFullNodeReadsTheStreamsOfAMirrorAboveItsFloor(t *testing.T) {
 func TestKnownIssueForkArchiveOfAFilteredCopyIsDeletedWithinTheBudget(t *testing.T) {
 	node := machinetest.Open(t, machine.Config{Realm: ownRealm, Resources: indexedlog.NewResources(indexedlog.ResourceOptions{SegmentBytes: 1})})
 	node.Commit()
-	node.Commit(machine.EncodeUpstreamArchived(node.ReadMark(1)))
 	origin := newFilteredOrigin(t, 2000)
 	node.Mirror(origin, 2000)
-	planner := machine.FloorPlanner{
-		MeasureLog: func(machine.Log) int64 { return 1 << 30 }, MeasureExcess: func() int64 { return 1 << 30 },
-		FindArchivedPrefix: func(string) history.Prefix {
-			return history.Prefix{History: readLineage(t, origin).HistoryID(), End: 600}
-		},
-	}
-	limits, err := planner.PlanFloors(node.View())
-	require.NoError(t, err)
-	require.EqualValues(t, 600, limits["site.0"])
+	archived := readLineage(t, origin).HistoryID()
+	require.EqualValues(t, 600, planMirrorLimit(node, archived, 600))
 
 	node.Commit(machine.EncodeFork("site", 0, "conflict", readLineage(t, origin)))
 	command, _, err := node.View().PlanForkResolution("site", "")
 	require.NoError(t, err)
 	node.Commit(command)
-	limits, err = planner.PlanFloors(node.View())
-	require.NoError(t, err)
-	knownissue.ExpectFailure(t, limits["site.0"] > 0, "a site deletes nothing of a fork archive, although its origin has archived the shared prefix")
+	knownissue.ExpectFailure(t, planMirrorLimit(node, archived, 600) > 0, "a site deletes nothing of a fork archive, although its origin has archived the shared prefix")
 }

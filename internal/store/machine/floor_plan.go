@@ -1,98 +1,163 @@
 package machine
 
 import (
-	"context"
+	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/log/eventlog"
-	"github.com/kolvana/realmlog/internal/log/history"
 )
 
 const (
 	// Each log may use 1/minShareDivisor of a budget, whatever the other logs need.
 	minShareDivisor = 4
-	// Each deletion rewrites the checkpoint, so it frees 1/deletionStepDivisor of the budget more than is needed,
+	// DeletionStepDivisor spaces the deletions, each of which rewrites the checkpoint. One frees this fraction of the budget more than is needed,
 	// and at least minGainFactor times the size of the checkpoint.
-	deletionStepDivisor = 8
+	DeletionStepDivisor = 8
 	minGainFactor       = 2
 )
+
+// ErrNoPermit means that a deletion is due, but that no archive has confirmed that it has those events.
+var ErrNoPermit = errors.New("no deletion permit")
 
 // FloorPlanner decides how much of the own log, and of the mirrors that are not archived, to delete. A zero limit is no limit.
 type FloorPlanner struct {
 	MaxBytes int64
-	MaxAge   time.Duration
+	// MaxAge is how long events stay after their upload.
+	MaxAge time.Duration
 	// MeasureLog returns the size of a log with its indexes, and MeasureExcess by how much all logs together exceed the budget.
 	MeasureLog    func(Log) int64
 	MeasureExcess func() int64
-	// FindArchivedPrefix returns the part of the log of origin that another realm has reported as archived.
-	FindArchivedPrefix func(origin string) history.Prefix
-	// KeepsOwnLog is set while the archive of the uplink has lost events up to View.UpstreamArchivedMark.
-	KeepsOwnLog bool
-	// endTimes caches the commit time at the end of each file, by Log.PeerName.
-	endTimes map[string]map[api.Position]time.Time
+	// ObtainPermit is PermitIssuer.ObtainPermit.
+	ObtainPermit func(PermitRequest) (Permit, error)
 }
 
-// PlanFloors returns the limits for FloorWriter.RaiseFloors, or nil if no deletion is due. It may return some with an error.
-func (p *FloorPlanner) PlanFloors(view *View) (map[string]api.Position, error) {
-	logs, failures := view.OpenLogs()
-	limits, fileLists := map[string]api.Position{}, make([][]eventlog.FileSize, len(logs))
-	for index, log := range logs {
-		var err error
-		limits[log.PeerName], err = p.findSafeEnd(view, log)
-		if err == nil && limits[log.PeerName] > 0 {
-			fileLists[index] = log.Events.ListSealedFiles()
-		}
-		failures = errors.Join(failures, err)
-	}
+// FloorPlan is a deletion that permits cover.
+type FloorPlan struct {
+	// Limits has the last position to delete, by Log.PeerName. It is nil if nothing is to be deleted.
+	Limits map[string]api.Position
+	// Time is the earliest Permit.Time.
+	Time time.Time
+}
+
+// deletionCandidate is the part of a log that only the lack of a permit may prevent from being deleted.
+type deletionCandidate struct {
+	log        Log
+	floor, end api.Position
+	// files are the sealed files after floor.
+	files []eventlog.FileSize
+}
+
+// permitFunc returns how far the positions of a request for log may be deleted.
+type permitFunc func(log Log, request PermitRequest) api.Position
+
+// PlanFloors returns the deletion that is due and permitted. It may return one with an error.
+func (p *FloorPlanner) PlanFloors(view *View) (FloorPlan, error) {
+	candidates, pendingBytes, failures := listDeletionCandidates(view)
 	// The lists come first, so that a file that is deleted meanwhile does not count as an excess.
-	excessBytes, freedBytes := p.MeasureExcess(), int64(0)
-	floors := Manifest{state: view.state}.Floors()
-	for index, files := range fileLists {
-		excessBytes -= countFileBytes(files, floors[index].Position)
-		fileLists[index] = slices.DeleteFunc(files, func(file eventlog.FileSize) bool { return file.Last <= floors[index].Position })
+	excessBytes, minGainBytes := p.MeasureExcess()-pendingBytes, minGainFactor*int64(view.CheckpointBytes())
+	assumePermit := func(_ Log, request PermitRequest) api.Position { return request.Limit }
+	if _, freedBytes := p.selectLimits(candidates, excessBytes, assumePermit); freedBytes <= minGainBytes {
+		return FloorPlan{}, failures
 	}
-	for index, log := range slices.Backward(logs) {
-		dueEnd, err := p.findDueEnd(view, log, fileLists[index], excessBytes-freedBytes)
-		limits[log.PeerName], failures = min(limits[log.PeerName], dueEnd), errors.Join(failures, err)
-		freedBytes += countFileBytes(fileLists[index], limits[log.PeerName])
+	var plan FloorPlan
+	limits, freedBytes := p.selectLimits(candidates, excessBytes, func(log Log, request PermitRequest) api.Position {
+		end, err := p.collectPermits(view, log, request, &plan)
+		if err != nil {
+			failures = errors.Join(failures, fmt.Errorf("%w for log %s after position %d: %w", ErrNoPermit, log.PeerName, end, err))
+		}
+		return end
+	})
+	if freedBytes > minGainBytes {
+		plan.Limits = limits
 	}
-	if freedBytes <= minGainFactor*int64(view.CheckpointBytes()) {
-		return nil, failures
-	}
-	return limits, failures
+	return plan, failures
 }
 
-// findSafeEnd returns how much of log another location has.
-func (p *FloorPlanner) findSafeEnd(view *View, log Log) (api.Position, error) {
-	switch {
-	case log.History != nil:
-		return view.findDeletableEnd(log.History, p.FindArchivedPrefix(log.History.Realm))
-	case log.Indexed == nil || p.KeepsOwnLog:
-		return 0, nil
-	}
-	return max(view.UpstreamArchivedMark().Position, view.machine.openArchived(view.machine.realm).End()), nil
-}
-
-// findDueEnd returns the end of the last of files that exceeds a limit.
-func (p *FloorPlanner) findDueEnd(view *View, log Log, files []eventlog.FileSize, excessBytes int64) (end api.Position, err error) {
-	if excessBytes > 0 && len(files) > 0 {
-		excessBytes = min(excessBytes, p.MeasureLog(log)-p.MaxBytes/minShareDivisor)
-	}
-	missingBytes := excessBytes + p.MaxBytes/deletionStepDivisor
-	for index := 0; excessBytes > 0 && index < len(files) && missingBytes > 0; index++ {
-		end, missingBytes = files[index].Last, missingBytes-files[index].Bytes
-	}
-	if p.MaxAge > 0 {
-		var expiredEnd api.Position
-		expiredEnd, err = p.findExpiredEnd(view, log, files)
-		if countFileBytes(files, expiredEnd) >= countFileBytes(files, log.Committed)/deletionStepDivisor {
-			end = max(end, expiredEnd)
+// listDeletionCandidates also returns the size of the files that are below the floors and not yet deleted.
+func listDeletionCandidates(view *View) (candidates []deletionCandidate, pendingBytes int64, _ error) {
+	logs, failures := view.OpenLogs()
+	for _, log := range logs {
+		if log.Indexed == nil {
+			continue
+		}
+		candidate := deletionCandidate{log: log, floor: view.Floor().Position, end: view.Position()}
+		if log.History != nil {
+			var err error
+			candidate.floor = log.History.Deleted.Floor.Position
+			candidate.end, err = view.findDeletableEnd(log.History)
+			failures = errors.Join(failures, err)
+		}
+		if candidate.end > 0 {
+			files := log.Events.ListSealedFiles()
+			pendingBytes += countFileBytes(files, candidate.floor)
+			candidate.files = slices.DeleteFunc(files, func(file eventlog.FileSize) bool { return file.Last <= candidate.floor })
+			candidates = append(candidates, candidate)
 		}
 	}
-	return end, err
+	return candidates, pendingBytes, failures
+}
+
+// selectLimits deletes from the own log last.
+func (p *FloorPlanner) selectLimits(candidates []deletionCandidate, excessBytes int64, permit permitFunc) (limits map[string]api.Position, freedBytes int64) {
+	limits = map[string]api.Position{}
+	for _, candidate := range slices.Backward(candidates) {
+		log, end := candidate.log, candidate.floor
+		extendEnd := func(limit api.Position, minAge time.Duration) {
+			if limit = min(limit, candidate.end); limit > end {
+				end = permit(log, PermitRequest{After: end, Limit: limit, MinAge: minAge})
+			}
+		}
+		extendEnd(p.findExcessEnd(candidate, excessBytes-freedBytes), 0)
+		if p.MaxAge > 0 && len(candidate.files) > 0 {
+			extendEnd(candidate.files[len(candidate.files)-1].Last, p.MaxAge)
+		}
+		if end > candidate.floor {
+			limits[log.PeerName] = end
+			freedBytes += countFileBytes(candidate.files, end)
+		}
+	}
+	return limits, freedBytes
+}
+
+// collectPermits joins partial permits until one is empty or fails, and returns their end.
+func (p *FloorPlanner) collectPermits(view *View, log Log, request PermitRequest, plan *FloorPlan) (api.Position, error) {
+	request.Origin = view.machine.realm
+	if log.History != nil {
+		request.Origin = log.History.Realm
+	}
+	for request.After < request.Limit {
+		permit, err := p.ObtainPermit(request)
+		if err != nil || permit.End.Position <= request.After {
+			return request.After, err
+		}
+		end, err := view.checkPermit(log, permit)
+		if err != nil || end <= request.After {
+			return request.After, cmp.Or(err, errors.New("the archive has another history"))
+		}
+		if plan.Time.IsZero() || permit.Time.Before(plan.Time) {
+			plan.Time = permit.Time
+		}
+		request.After = min(end, request.Limit)
+	}
+	return request.After, nil
+}
+
+// findExcessEnd returns the end of the last file that must be deleted to meet the budget.
+func (p *FloorPlanner) findExcessEnd(candidate deletionCandidate, excessBytes int64) (end api.Position) {
+	files := candidate.files
+	if excessBytes > 0 && len(files) > 0 {
+		excessBytes = min(excessBytes, p.MeasureLog(candidate.log)-p.MaxBytes/minShareDivisor)
+	}
+	missingBytes := excessBytes + p.MaxBytes/DeletionStepDivisor
+	for index := 0; excessBytes > 0 && index < len(files) && missingBytes > 0; index++ {
+		end = files[index].Last
+		missingBytes -= files[index].Bytes
+	}
+	return end
 }
 
 // countFileBytes returns the size of the files that end by position last.
@@ -103,33 +168,6 @@ func countFileBytes(files []eventlog.FileSize, last api.Position) (byteCount int
 	return byteCount
 }
 
-// findExpiredEnd returns the end of the last file that is older than MaxAge. An age is the sum of the
-// durations of the later files without the longest one, so a clock that has jumped ahead expires nothing.
-func (p *FloorPlanner) findExpiredEnd(view *View, log Log, files []eventlog.FileSize) (api.Position, error) {
-	if p.endTimes == nil {
-		p.endTimes = map[string]map[api.Position]time.Time{}
-	}
-	cached, endTimes := p.endTimes[log.PeerName], make(map[api.Position]time.Time, len(files))
-	p.endTimes[log.PeerName] = endTimes
-	var longest time.Duration
-	later := view.CommitTime()
-	for _, file := range slices.Backward(files) {
-		endTime, isCached := cached[file.Last]
-		if !isCached {
-			last, err := readEvent(log.Events, file.Last)
-			if err != nil {
-				return 0, err
-			}
-			endTime = last.Time
-		}
-		endTimes[file.Last], longest, later = endTime, max(longest, later.Sub(endTime)), endTime
-		if view.CommitTime().Sub(endTime)-longest >= p.MaxAge {
-			return file.Last, nil
-		}
-	}
-	return 0, nil
-}
-
 // CheckpointBytes estimates the disk space of the checkpoints of all deleted prefixes.
 func (v *View) CheckpointBytes() uint64 {
 	byteCount := v.state.deleted.StoredBytes
@@ -137,20 +175,4 @@ func (v *View) CheckpointBytes() uint64 {
 		byteCount += v.state.histories[index].Deleted.StoredBytes
 	}
 	return byteCount
-}
-
-// VerifyArchivedPrefix reads back what the realm's own archive has of the own log from the floor to limit, unless another realm has archived that.
-func (v *View) VerifyArchivedPrefix(ctx context.Context, limit api.Position) error {
-	reader, catalog := v.machine.config.Archive, v.ArchivedLog(v.machine.realm).Catalog
-	for end := max(v.Floor().Position, v.UpstreamArchivedMark().Position); end < limit; {
-		if reader == nil {
-			return api.Errorf(api.CodeFailedPrecondition, "the configuration of this node has no archive.url")
-		}
-		segment, err := reader.VerifyPosition(ctx, catalog, end+1, v.machine.own.EventLog(), true)
-		if err != nil {
-			return err
-		}
-		end = segment.End.Position
-	}
-	return nil
 }

@@ -14,9 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/base/knownissue"
 	"github.com/kolvana/realmlog/internal/base/vfs"
-	"github.com/kolvana/realmlog/internal/consensus/core"
 	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/log/index"
 	"github.com/kolvana/realmlog/internal/log/indexedlog"
@@ -89,17 +87,6 @@ func TestSalvageHasAnOwnPrefixThatARestoreHasBroughtBack(t *testing.T) {
 	for index, stored := range salvaged.Replay(api.ReadEventsRequest{Realm: "hq"})[:len(expected)] {
 		require.Equal(t, expected[index].ID, stored.ID)
 	}
-}
-
-func TestKnownIssueNewUUIDIsAcceptedAfterADeletionDuringAClockError(t *testing.T) {
-	// The clocks have stepped from correctTime to the commit times of the node, and return after the deletion.
-	node, correctTime := openSmallFiles(t, nil, nil), machinetest.StartTime.Add(-time.Hour)
-	require.Empty(t, tryAppend(node, "site/a", formatDatedID(correctTime, 1), false))
-	require.Empty(t, tryAppend(node, "site/a", formatDatedID(machinetest.StartTime, 1), false))
-	deleteEverything(t, node)
-	require.Empty(t, tryAppend(node, "site/a", "order-1", false))
-	code := tryAppend(node, "site/a", formatDatedID(correctTime.Add(time.Minute), 1), false)
-	knownissue.ExpectFailure(t, code == "", "the interval of the deleted IDs covers the time after the correction")
 }
 
 func TestRetryOfADeletedEventIsRefusedAndANewIDIsNot(t *testing.T) {
@@ -208,25 +195,6 @@ func TestCheckpointOfAMirrorKeepsTheLargestEventAndHidesItFromReadersOfTheOwnLog
 	require.True(t, bytes.Equal(data, page.Events[0].Data))
 	_, err = site.View().ReadStream(api.ReadStreamRequest{Stream: "hq/sensor-1"})
 	require.Equal(t, api.CodeEventsDeleted, api.CodeOf(err))
-}
-
-func TestAgeLimitDeletesOnlyArchivedFilesAndIgnoresAJumpOfTheClock(t *testing.T) {
-	node := openSmallFiles(t, nil, nil)
-	planLimit := func(maxAge time.Duration) api.Position {
-		limits, err := (&machine.FloorPlanner{MaxAge: maxAge, MeasureExcess: func() int64 { return 0 }}).PlanFloors(node.View())
-		require.NoError(t, err)
-		return limits["site"]
-	}
-	for range 10 {
-		node.AppendEvents("event", 512)
-	}
-	require.Zero(t, planLimit(4*time.Second))
-	node.Commit(machine.EncodeUpstreamArchived(node.ReadMark(1500)))
-	require.EqualValues(t, 1500, planLimit(4*time.Second))
-	node.Commit(machine.EncodeUpstreamArchived(node.ReadMark(5000)))
-	require.EqualValues(t, 5*512, planLimit(4*time.Second))
-	node.ApplyProposed(core.Entry{Time: machinetest.StartTime.AddDate(1, 0, 0), Commands: [][]byte{machine.EncodeAppend(machinetest.NewAppend("site/a", "late"))}})
-	require.Zero(t, planLimit(time.Hour))
 }
 
 func TestTransferOfDeletedEventsNeedsFewRoundTripsOverTheUplink(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
@@ -13,7 +14,7 @@ import (
 	"github.com/kolvana/realmlog/internal/log/checkpoint"
 	"github.com/kolvana/realmlog/internal/log/eventlog"
 	"github.com/kolvana/realmlog/internal/log/indexedlog"
-	"github.com/kolvana/realmlog/internal/orchestrator/model"
+	"github.com/kolvana/realmlog/internal/retention"
 )
 
 const (
@@ -36,19 +37,27 @@ type FloorWriter struct {
 	Now         time.Time
 }
 
-// RaiseFloors writes the checkpoints for the last block boundaries up to limits, and then commits those floors. The
-// keys of limits are Log.PeerName. The caller guarantees that another location has the events up to each limit.
-func (w FloorWriter) RaiseFloors(limits map[string]api.Position) error {
-	view := w.Machine.View()
+// RaiseFloors writes the checkpoints for the last block boundaries up to the limits of plan, and then commits those floors.
+func (w FloorWriter) RaiseFloors(plan FloorPlan) error {
+	// The interval of deleted IDs must not cover the future, so it ends at the earlier clock.
+	if !plan.Time.IsZero() && (w.Now.IsZero() || plan.Time.Before(w.Now)) {
+		w.Now = plan.Time
+	}
+	view, limits := w.Machine.View(), plan.Limits
 	previous := w.Machine.config.Resources.OpenCheckpoint(w.Machine.own.EventLog(), view.state.deleted)
 	own, mirrors := previous.Root, make([]checkpoint.Root, len(view.state.histories))
 	// The last event stays, because a restore continues from its commit time.
 	floor, err := findFloor(w.Machine.own, own.Floor, min(limits[w.Machine.realm], max(view.Position(), 1)-1))
 	err = cmp.Or(err, view.CheckCommandFormat([]byte{commandFloor}))
 	isChanged := floor != own.Floor
+	loadCurrent := sync.OnceValues(func() (retention.Selector, error) {
+		current := &ownPolicy{view: view, previous: previous, floor: event.Mark{Position: view.Position()}}
+		err := current.loadSelector(w.RunStep)
+		return current.Selector, err
+	})
 	for index := 0; err == nil && index < len(mirrors); index++ {
-		history := &view.state.histories[index]
-		mirrors[index], err = w.writeMirrorCheckpoint(view, history, limits[history.LogName()], floor != own.Floor)
+		history := view.state.histories[index]
+		mirrors[index], err = w.writeMirrorCheckpoint(view, history, limits[history.LogName()], floor != own.Floor, loadCurrent)
 		isChanged = isChanged || mirrors[index] != history.Deleted
 	}
 	if err == nil && floor != own.Floor {
@@ -67,7 +76,10 @@ func findFloor(log *indexedlog.Log, previous event.Mark, limit api.Position) (ev
 	return log.FindBlockBoundary(limit)
 }
 
-func (w FloorWriter) writeMirrorCheckpoint(view *View, history *History, limit api.Position, movesPages bool) (_ checkpoint.Root, err error) {
+// writeMirrorCheckpoint calls loadCurrent for the selector with the state at the end of the own log.
+func (w FloorWriter) writeMirrorCheckpoint(
+	view *View, history *History, limit api.Position, movesPages bool, loadCurrent func() (retention.Selector, error),
+) (_ checkpoint.Root, err error) {
 	defer view.startRead().finishRead(&err)
 	movesPages = movesPages && history.Deleted.Floor.Position > 0
 	if limit == 0 && !movesPages {
@@ -81,12 +93,20 @@ func (w FloorWriter) writeMirrorCheckpoint(view *View, history *History, limit a
 	if err != nil || floor == history.Deleted.Floor && !movesPages {
 		return history.Deleted, err
 	}
-	return w.writeCheckpoint(checkpoint.BuildOptions{Log: log.EventLog(), Previous: w.Machine.config.Resources.OpenCheckpoint(w.Machine.own.EventLog(), history.Deleted), Floor: floor, Policy: mirrorPolicy{}, IsMirror: true})
+	selector, err := loadCurrent()
+	if err != nil {
+		return history.Deleted, err
+	}
+	policy, err := w.newMirrorPolicy(selector, history.Realm, log, floor.Position, max(result.Readable, floor.Position))
+	if err != nil {
+		return history.Deleted, err
+	}
+	previous := w.Machine.config.Resources.OpenCheckpoint(w.Machine.own.EventLog(), history.Deleted)
+	return w.writeCheckpoint(checkpoint.BuildOptions{Log: log.EventLog(), Previous: previous, Floor: floor, Policy: policy, IsMirror: true})
 }
 
 func (w FloorWriter) writeOwnCheckpoint(policy *ownPolicy) (checkpoint.Root, error) {
-	policy.ReadHead = policy.readHead
-	if err := policy.foldBuilds(w.RunStep); err != nil {
+	if err := policy.loadSelector(w.RunStep); err != nil {
 		return checkpoint.Root{}, err
 	}
 	root, err := w.writeCheckpoint(checkpoint.BuildOptions{Log: w.Machine.own.EventLog(), Previous: policy.previous, Floor: policy.floor, Policy: policy})
@@ -137,18 +157,20 @@ func (w FloorWriter) appendEvents(streamSuffix, eventType string, payloads [][]b
 
 // ownPolicy is the checkpoint.Policy of the own log.
 type ownPolicy struct {
-	model.Retention
+	retention.Selector
 	view     *View
 	previous *checkpoint.Checkpoint
 	floor    event.Mark
 }
 
-// countKeptStoreEvents is checkpoint.Policy.CountKeptEvents for a stream that is not about builds.
+// countKeptStoreEvents is checkpoint.Policy.CountKeptEvents for a stream outside the retention.Policy.
 func countKeptStoreEvents(stream string) api.Version {
 	switch realm, name := api.SplitStream(stream); {
-	case strings.HasPrefix(stream, realm+checkpointStreamSuffix), name == "$reserved":
+	case strings.HasPrefix(stream, realm+checkpointStreamSuffix), name == "$reserved", stream == api.AuditStream(realm):
+	case strings.HasPrefix(name, "$enrollment/"):
+		return 1
 	case strings.HasPrefix(name, "$"):
-		return model.KeepAll
+		return retention.KeepAll
 	case strings.HasPrefix(name, "consumer/"):
 		return keptConsumerEvents
 	case strings.HasSuffix(name, api.MetadataStreamSuffix):
@@ -157,9 +179,13 @@ func countKeptStoreEvents(stream string) api.Version {
 	return 0
 }
 
+func (p *ownPolicy) getStreamPrefix() string {
+	return p.view.machine.config.RetentionPolicy.StreamPrefix(p.view.machine.realm)
+}
+
 func (p *ownPolicy) CountKeptEvents(stream string) (api.Version, error) {
-	if strings.HasPrefix(stream, model.StreamPrefix(p.view.machine.realm)) {
-		return p.Retention.CountKeptEvents(stream)
+	if strings.HasPrefix(stream, p.getStreamPrefix()) {
+		return p.Selector.CountKeptEvents(stream)
 	}
 	return countKeptStoreEvents(stream), nil
 }
@@ -182,18 +208,21 @@ func (p *ownPolicy) EncodeState() ([]byte, error) {
 	if m := p.view.machine; m.own.Checkpoint().Root != p.previous.Root || m.View().mergeReader != p.view.mergeReader {
 		return nil, errors.New("another checkpoint or a snapshot has been applied while this checkpoint was written")
 	}
-	return p.Retention.EncodeState()
+	return p.Selector.EncodeState()
 }
 
-// foldBuilds advances the build state of the previous checkpoint to the first end of an append from the floor on.
-func (p *ownPolicy) foldBuilds(runStep func(func() error) error) error {
-	own, realm := p.view.machine.own, p.view.machine.realm
+// loadSelector advances the state of the previous checkpoint to the first end of an append from the floor on.
+func (p *ownPolicy) loadSelector(runStep func(func() error) error) error {
+	own, config := p.view.machine.own, &p.view.machine.config
 	encoded, err := p.previous.ReadState()
-	err = cmp.Or(err, p.LoadFold(realm, encoded))
 	if err != nil {
 		return err
 	}
-	request := indexedlog.RangeRequest{First: max(p.previous.Floor.Position, p.Fold.State.Position) + 1, Filter: api.Filter{StreamPrefix: model.StreamPrefix(realm)}}
+	deletion := retention.Deletion{Realm: config.Realm, Format: p.view.state.format, PreviousState: encoded, ReadHead: p.readHead}
+	if p.Selector, err = config.RetentionPolicy.NewSelector(deletion); err != nil {
+		return err
+	}
+	request := indexedlog.RangeRequest{First: max(p.previous.Floor.Position, p.Position()) + 1, Filter: api.Filter{StreamPrefix: p.getStreamPrefix()}}
 	for last := (api.Event{Position: p.floor.Position - 1}); err == nil && !last.EndsAppend; request.Last = last.Position {
 		last, err = readEvent(own, last.Position+1)
 	}
@@ -209,7 +238,7 @@ func (p *ownPolicy) foldBuilds(runStep func(func() error) error) error {
 	return err
 }
 
-// ReadBuildState returns the floor and the encoded model.Checkpoint of the build events up to it. Both are empty if nothing is deleted.
+// ReadBuildState returns the floor and the state of the retention.Policy there. Both are empty if nothing is deleted.
 func (m *Machine) ReadBuildState() (api.Position, []byte, error) {
 	deleted := m.own.Checkpoint()
 	encoded, err := deleted.ReadState()

@@ -20,6 +20,9 @@ func TestForwardedRequestKeepsAllFields(t *testing.T) {
 		actual, actualBytes, err := decodeStreamRequest(bincodec.NewReader(encoded))
 		require.NoError(t, err)
 		expected.From = new(expected.ResolveFrom())
+		// A peer reads only the mirror, so these fields concern the forwarding node.
+		expected.OmitsPriority = false
+		expected.ReadsEarlyResults = false
 		require.Equal(t, expected, actual)
 		require.Equal(t, expectedBytes, actualBytes)
 

@@ -3,7 +3,6 @@ package machine
 import (
 	"cmp"
 	"fmt"
-	"strings"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/log/history"
@@ -177,30 +176,6 @@ func (s *source) hasVersion(stream string, version api.Version, end api.Position
 	return err == nil && head.Version >= version, err
 }
 
-// CheckExpectedHistories returns an error if the expected version of a part of appends names a lost event.
-// The result is the same in every view of a bootstrapped realm, so it need not be part of the command.
-func (v *View) CheckExpectedHistories(appends []api.StreamAppend) error {
-	for index := range appends {
-		part := &appends[index]
-		if part.ExpectedVersion < 0 || !history.IsSpecific(part.ExpectedHistory) {
-			continue
-		}
-		if v.state.ownEnd == 0 {
-			return api.Errorf(api.CodeUnavailable, "this node cannot check expected_history %s: it has no events of realm %q yet", part.ExpectedHistory, v.machine.realm)
-		}
-		if current, err := v.ReadOwnHistory(); err == nil && current == part.ExpectedHistory {
-			continue
-		}
-		own, _ := v.openSource(v.machine.realm) // The own log is always open.
-		if err := v.checkVersion(&own, history.RemoveBranch(part.ExpectedHistory), part.Stream, part.ExpectedVersion, false); err != nil {
-			refusal := api.AsError(err, api.CodeUnavailable)
-			refusal.Stream = strings.Clone(refusal.Stream)
-			return refusal
-		}
-	}
-	return nil
-}
-
 // findRequiredVersion returns the version that the reader of request relies on, or a negative number if there is none.
 func findRequiredVersion(request *api.ReadStreamRequest) api.Version {
 	switch from := request.ResolveFrom(); {
@@ -234,7 +209,7 @@ func (v *View) checkBareVersion(found *source, stream string, version api.Versio
 		return newLostError(fmt.Sprintf(`the read follows version %d of stream %q without a history (pass history "current" if it is of the current one)`, version, stream), lost)
 	}
 	for _, abandoned := range v.listAbandonedRangesOf(found) {
-		archive, err := v.openCaughtUpHistory(&v.state.histories[abandoned.archiveIndex])
+		archive, err := v.openCaughtUpHistory(v.state.histories[abandoned.archiveIndex])
 		if err != nil {
 			return err
 		}

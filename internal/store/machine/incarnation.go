@@ -31,12 +31,14 @@ type incarnationData struct {
 	backupExtent
 }
 
-// backupExtent describes the full backup that a restore has used. It is zero for any other source.
+// backupExtent describes the full backup that a restore has used. Its counts are 0 for any other source.
 type backupExtent struct {
 	// MergedCount is the length of the backup's merged order.
 	MergedCount api.Cursor `json:"merged_count,omitempty"`
 	// RecoveredCount is the count of own events that the restore has added from other realms.
 	RecoveredCount api.Cursor `json:"recovered_count,omitempty"`
+	// IsLossless means that a planned switch has kept every event of the parent incarnation.
+	IsLossless bool `json:"is_lossless,omitempty"`
 }
 
 // newIncarnationEvent returns the first event of incarnation.
@@ -182,7 +184,7 @@ func readEvent(log WritableLog, position api.Position) (api.Event, error) {
 // IsArchivedHistory reports whether the latest history of source is in an archive of origin.
 func (v *View) IsArchivedHistory(origin string, source Lineage) (bool, error) {
 	for index := range v.state.histories {
-		if archive := &v.state.histories[index]; archive.Realm == origin && archive.IsArchive() {
+		if archive := v.state.histories[index]; archive.Realm == origin && archive.IsArchive() {
 			if lineage, err := v.Lineage(archive.Name); err != nil || lineage.Contains(source.HistoryID()) {
 				return err == nil, err
 			}

@@ -13,6 +13,7 @@ const (
 	OwnDirectory     = "own"
 	MergeDirectory   = "merge"
 	MirrorsDirectory = "mirrors"
+	JournalDirectory = "journal"
 )
 
 // MergeLogName is the name of the merge log. The own log has the name of the realm.
@@ -56,7 +57,7 @@ func (m *Machine) listLocalLogs(current *state) []Log {
 func (m *Machine) openLogs(current *state) (logs []Log, err error) {
 	logs = m.listLocalLogs(current)
 	for index := range current.histories {
-		history := &current.histories[index]
+		history := current.histories[index]
 		log, openErr := m.OpenHistory(history)
 		err = errors.Join(err, openErr)
 		if openErr == nil {

@@ -40,7 +40,7 @@ func (l *lookahead) load(commands [][]byte, log *indexedlog.Log, limit api.Posit
 			prefetch.Bytes(commands[count+prefetchDistance], prefetchedCommandBytes)
 		}
 		l.usedCount = max(l.usedCount, count+1)
-		if command := commands[count]; len(command) == 0 || command[0] != commandAppend {
+		if command := commands[count]; !isAppendCommand(command) {
 			l.appends[count] = nil
 		} else if l.appends[count], err = event.DecodeAppends(command[1:], l.appends[count]); err != nil {
 			return 0, err

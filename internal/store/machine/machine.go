@@ -15,12 +15,14 @@ import (
 	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/consensus/core"
 	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/log/archive"
 	"github.com/kolvana/realmlog/internal/log/eventlog"
 	"github.com/kolvana/realmlog/internal/log/indexedlog"
 	"github.com/kolvana/realmlog/internal/log/placement"
+	"github.com/kolvana/realmlog/internal/log/tailjournal"
 	"github.com/kolvana/realmlog/internal/log/transfer"
-	"github.com/kolvana/realmlog/internal/orchestrator/model"
+	"github.com/kolvana/realmlog/internal/retention"
 	"github.com/kolvana/realmlog/internal/store/mergelog"
 )
 
@@ -30,8 +32,14 @@ type Config struct {
 	// Directory belongs to the Machine alone.
 	Directory   string
 	Realm, Node string
+	// StandbyFor is the realm whose mirror gets the indexes of an own log, so that a promotion need not build them.
+	StandbyFor string
+	// RetentionPolicy is required, and must be the same on all nodes.
+	RetentionPolicy retention.Policy
 	// Resources is nil for the defaults.
 	Resources *indexedlog.Resources
+	// JournalBytesPerLog is tailjournal.Options.BytesPerLog.
+	JournalBytesPerLog int
 	// Fetch extends sink up to target, from a peer whose log of that name holds
 	// target. It returns a *transfer.ForkError if sink has another history. Only Install calls it.
 	Fetch func(ctx context.Context, logName string, sink transfer.Sink, target event.Mark) error
@@ -44,6 +52,8 @@ type Config struct {
 	// FindLinkedHistory, unless nil, returns the latest history of origin if a working link reaches its majority, and otherwise 0.
 	// The result isConfirmed is true if that link has received something since the first call with the history requested.
 	FindLinkedHistory func(origin string, requested api.HistoryID) (latest api.HistoryID, isConfirmed bool)
+	// ReadLinked may be nil.
+	ReadLinked ReadLinkedFunc
 	// HasNoUplink is true in a realm that dials no other. The exports of the realms that dial it do not apply to it.
 	HasNoUplink bool
 	// PaceRepair, unless nil, may block. It is called with the size of each piece that FillSegment copies.
@@ -66,6 +76,8 @@ type Change struct {
 	Origins bool
 	// Snapshot is true if a manifest has replaced the whole state.
 	Snapshot bool
+
+	hasNewFloor bool
 }
 
 // Machine implements consensus.StateMachine, whose methods run one at a time.
@@ -77,17 +89,19 @@ type Change struct {
 // compares them instead of writing them, and truncates only where they differ.
 // So a restart rewrites nothing, and no fetched event is fetched twice.
 type Machine struct {
-	config Config
-	realm  string
-	own    *indexedlog.Log
-	merge  *eventlog.Log
-	view   atomic.Pointer[View]
+	config  Config
+	realm   string
+	own     *indexedlog.Log
+	merge   *eventlog.Log
+	journal *tailjournal.Journal
+	view    atomic.Pointer[View]
 	// readCache is the last result of View.loadReadCache.
 	readCache atomic.Pointer[readCache]
 
 	// exportLogs maps each *indexedlog.Log to its *export.Log.
 	exportLogs      sync.Map
 	uplinkResponses uplinkResponses
+	remoteHistories remoteHistories
 	// abandonedMirrors maps an origin to the last abandonedMirror that was found for it.
 	abandonedMirrors sync.Map
 
@@ -96,6 +110,11 @@ type Machine struct {
 	partialIndex core.RaftIndex
 	// needsInstall is true from the truncation of applied events until an Install completes.
 	needsInstall bool
+
+	// entered is the content of roleFile, and nextRole that for nextRoleFile. Each may be nil.
+	entered, nextRole *Manifest
+	// uninstalled is the state after a role change until the logs have reached it. The View is empty meanwhile.
+	uninstalled *Manifest
 
 	// installedFloor is that of the last call of Install, and acceptedFloor the one that AcceptSnapshot has accepted since.
 	acceptedFloor, installedFloor atomic.Uint64
@@ -124,9 +143,13 @@ func Open(config Config) (*Machine, error) {
 	if config.Resources == nil {
 		config.Resources = indexedlog.NewResources(indexedlog.ResourceOptions{})
 	}
+	entered, err := enterRole(&config)
+	if err != nil {
+		return nil, err
+	}
 	locator := new(ownLocator)
 	own, err := indexedlog.Open(config.FS, filepath.Join(config.Directory, OwnDirectory), indexedlog.Options{
-		Resources: config.Resources, IndexIDs: true, Locator: locator, SplitSerial: model.SplitSerial,
+		Resources: config.Resources, IndexIDs: true, Locator: locator, SplitSerial: config.RetentionPolicy.SplitSerial,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the own log: %w", err)
@@ -138,12 +161,18 @@ func Open(config Config) (*Machine, error) {
 		return nil, errors.Join(fmt.Errorf("open the merge log: %w", err), own.Close())
 	}
 	m := &Machine{
-		config: config, realm: config.Realm, own: own, merge: merge,
-		batch:   batch{realm: config.Realm, own: own},
+		config: config, realm: config.Realm, own: own, merge: merge, entered: entered,
+		batch:   batch{realm: config.Realm, own: own, policy: config.RetentionPolicy},
 		mirrors: map[mirrorKey]*mirror{}, declaredOrigins: map[string]bool{},
 	}
 	m.view.Store(&View{machine: m, state: newEmptyState(), mergeReader: mergelog.NewReader(merge)})
 	locator.machine, archivedMerge.machine = m, m
+	m.journal, err = tailjournal.Open(config.FS, filepath.Join(config.Directory, JournalDirectory), tailjournal.Options{
+		BytesPerLog: config.JournalBytesPerLog, IsEnabled: func() bool { return m.View().FormatVersion() >= format.V3 },
+	})
+	if err != nil {
+		return nil, errors.Join(err, own.Close(), merge.Close())
+	}
 	return m, nil
 }
 
@@ -151,7 +180,7 @@ func Open(config Config) (*Machine, error) {
 func (m *Machine) Close() error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	err := errors.Join(m.own.Close(), m.merge.Close())
+	err := errors.Join(m.own.Close(), m.merge.Close(), m.journal.Close())
 	for _, local := range m.mirrors {
 		err = errors.Join(err, local.close())
 	}
@@ -163,7 +192,7 @@ func (m *Machine) CheckWritable() error {
 	m.mutex.Lock()
 	mirrors := slices.Collect(maps.Values(m.mirrors))
 	m.mutex.Unlock()
-	err := errors.Join(m.own.CheckWritable(), m.merge.CheckWritable())
+	err := errors.Join(m.own.CheckWritable(), m.merge.CheckWritable(), m.journal.CheckWritable())
 	for _, local := range mirrors {
 		local.mutex.Lock()
 		if local.log != nil {
@@ -179,7 +208,12 @@ func (m *Machine) View() *View { return m.view.Load() }
 
 func (m *Machine) publish(next state, mergeReader *mergelog.Reader, change Change) {
 	m.useCheckpoint(next.deleted)
-	m.view.Store(&View{machine: m, state: next, mergeReader: mergeReader})
+	next.indexHistories()
+	view := &View{machine: m, state: next, mergeReader: mergeReader, hasDeletedEvents: m.View().hasDeletedEvents}
+	if change.Snapshot || change.hasNewFloor {
+		view.hasDeletedEvents = next.sumLastPages() > 0
+	}
+	m.view.Store(view)
 	if m.config.OnChange != nil {
 		m.config.OnChange(change)
 	}
@@ -217,11 +251,9 @@ func (m *Machine) FindLog(name string) (*eventlog.Log, error) {
 	m.mutex.Lock()
 	isKnown := m.mirrors[history.key()] != nil
 	m.mutex.Unlock()
-	histories := m.View().state.histories
-	for index := range histories {
-		if histories[index].Name == name || histories[index].LogName() == name {
-			history, isKnown = &histories[index], true
-		}
+	current := &m.View().state
+	if index := max(current.findHistory(name), current.findLogName(name)); index >= 0 {
+		history, isKnown = current.histories[index], true
 	}
 	if !isKnown {
 		return nil, newUnknownRealmError(name)

@@ -87,6 +87,7 @@ func (r *modelRun) drawPart(t *rapid.T, stream string) api.StreamAppend {
 		id := fmt.Sprintf(drawItem(t, "id format", "id-%d", "ID-%d", "abcdef00-0000-4000-8000-%012d", "ABCDEF00-0000-4000-8000-%012d"), number)
 		part.Events = append(part.Events, api.NewEvent{ID: id, Type: drawItem(t, "type", "Reading", "Alarm"), Data: drawItem(t, "data", nil, []byte("1"))})
 	}
+	part.SkipDuplicates = part.ExpectedVersion == api.AnyVersion && rapid.Bool().Draw(t, "skip")
 	if count := len(part.Events); count > 0 {
 		part.Events[count-1].Seal = rapid.IntRange(0, 20).Draw(t, "seal") == 7
 	}
@@ -102,7 +103,11 @@ func (r *modelRun) drawRetry(t *rapid.T) []api.StreamAppend {
 		return appends
 	}
 	last := &part.Events[len(part.Events)-1]
-	switch drawItem(t, "change", "none", "metadata", "data", "type", "seal", "case", "omit", "reverse") {
+	switch drawItem(t, "change", "none", "metadata", "data", "type", "seal", "case", "omit", "reverse", "skip", "skip") {
+	case "skip":
+		part.ExpectedVersion = api.AnyVersion
+		part.SkipDuplicates = true
+		part.Events = slices.Insert(part.Events, 0, api.NewEvent{ID: fmt.Sprint("redelivered-", len(r.entries)), Type: "Reading"})
 	case "metadata":
 		last.Metadata = []byte("trace")
 	case "data":
@@ -152,7 +157,7 @@ func (r *modelRun) applyAppends(t *rapid.T) {
 		for range rapid.IntRange(1, 6).Draw(t, "appends") {
 			appends := r.drawAppend(t)
 			require.NoError(t, machine.ValidateAppend(ownRealm, appends))
-			results, refusal := r.model.applyAppend(appends, entry.Time)
+			results, refusal := r.model.applySkippingAppend(appends, entry.Time)
 			entry.Commands, expected = append(entry.Commands, machine.EncodeAppend(appends)), append(expected, answer{results, refusal})
 			if rapid.Bool().Draw(t, "interleave a watermark") {
 				entry.Commands, expected = append(entry.Commands, r.drawWatermarks(t)), append(expected, answer{})

@@ -71,7 +71,16 @@ type MirrorCheck struct {
 }
 
 // withMirror calls use with the open mirror of history, and with its mutex held.
-func (m *Machine) withMirror(history *History, use func(*mirror) error) (err error) {
+func (m *Machine) withMirror(history *History, use func(*mirror) error) error {
+	return m.withOpenMirror(history, func(local *mirror) error {
+		local.locator.observe(history)
+		local.useCheckpoint(history.Deleted)
+		return use(local)
+	})
+}
+
+// withOpenMirror is withMirror that uses only the names of history.
+func (m *Machine) withOpenMirror(history *History, use func(*mirror) error) (err error) {
 	m.mutex.Lock()
 	local := m.mirrors[history.key()]
 	if local == nil {
@@ -87,14 +96,15 @@ func (m *Machine) withMirror(history *History, use func(*mirror) error) (err err
 	}
 	if local.log == nil {
 		directory := filepath.Join(m.config.Directory, MirrorsDirectory, history.LogName())
-		local.log, err = indexedlog.Open(vfs.SerializeWriteback(m.config.FS), directory, indexedlog.Options{Resources: m.config.Resources, Locator: &local.locator})
+		local.log, err = indexedlog.Open(vfs.SerializeWriteback(m.config.FS), directory, indexedlog.Options{
+			Resources: m.config.Resources, Locator: &local.locator, Journal: m.journal.SelectLog(history.LogName()),
+			IndexIDs: history.Realm == m.config.StandbyFor,
+		})
 		if err != nil {
 			return fmt.Errorf("open the mirror of realm %s: %w", history.Name, err)
 		}
 		local.locator.log = local.log
 	}
-	local.locator.observe(history)
-	local.useCheckpoint(history.Deleted)
 	return use(local)
 }
 
@@ -127,7 +137,7 @@ func (r *mirror) check(history *History) (result MirrorCheck, err error) {
 			result.Contradicts = true
 		}
 	}
-	if r.verified < history.Watermark.Position {
+	if r.verified < min(history.Watermark.Position, end) {
 		r.log.SetStable(history.Watermark.Position)
 		verifyMark(history.Watermark)
 		for _, mark := range slices.Backward(history.recentMarks) {

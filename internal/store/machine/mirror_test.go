@@ -190,7 +190,7 @@ func requireArchive(t *testing.T, hq, site *machinetest.Node) {
 	require.NoError(t, rebuilt.Install(t.Context(), hq.SaveCheckpoint()))
 	_, _, err = rebuilt.ReconcileMirror("site")
 	require.ErrorIs(t, err, machine.ErrMirrorBehind)
-	require.NoError(t, rebuilt.FillArchive(t.Context(), &rebuilt.View().Histories()[0]))
+	require.NoError(t, rebuilt.FillArchive(t.Context(), rebuilt.View().Histories()[0]))
 	require.Equal(t, site.Replay(api.ReadEventsRequest{}), rebuilt.Replay(api.ReadEventsRequest{Realm: "site-fork-1"}))
 }
 

@@ -153,7 +153,7 @@ func (m *Machine) truncateMirror(local *mirror, history *History, keep api.Posit
 	}
 	// Outside the copyset, this is routine.
 	if m.isTarget(history) {
-		slog.Warn("discarding mirrored events that are damaged or not part of the committed history", "origin", history.Name, "first", keep+1, "last", local.log.End())
+		slog.Warn("discarding mirrored events that are unverified, damaged or not part of the committed history", "origin", history.Name, "first", keep+1, "last", local.log.End())
 	}
 	return m.truncateLog(local, keep)
 }

@@ -160,3 +160,51 @@ func (m *model) listStreams(prefix string) (streams []api.StreamInfo) {
 	slices.SortFunc(streams, func(a, b api.StreamInfo) int { return strings.Compare(a.Stream, b.Stream) })
 	return streams
 }
+
+func (m *model) findEvent(stream, id string) *api.Event {
+	for _, stored := range m.listStreamEvents(stream) {
+		if api.CanonicalEventID(stored.ID) == api.CanonicalEventID(id) {
+			return &stored
+		}
+	}
+	return nil
+}
+
+// applySkippingAppend is applyAppend without the stored events of the parts with SkipDuplicates.
+func (m *model) applySkippingAppend(appends []api.StreamAppend, now time.Time) (results []api.AppendResult, refusal *api.Error) {
+	remainder, hasEvents := slices.Clone(appends), false
+	for index, part := range appends {
+		remainder[index].Events = nil
+		for _, sent := range part.Events {
+			stored := m.findEvent(part.Stream, sent.ID)
+			if stored == nil || !part.SkipDuplicates {
+				remainder[index].Events = append(remainder[index].Events, sent)
+				hasEvents = true
+			} else if stored.Type != sent.Type || stored.Seal != sent.Seal || !bytes.Equal(stored.Data, sent.Data) {
+				return nil, &api.Error{Code: api.CodeEventIDConflict}
+			}
+		}
+	}
+	for index := 0; !hasEvents && api.HasSkippingPart(appends) && index < len(appends); index++ {
+		remainder[index].ExpectedVersion = api.AnyVersion
+	}
+	previousEnd := api.Position(len(m.logs[ownRealm]))
+	results, refusal = m.applyAppend(remainder, now)
+	for index := range results {
+		part, result := appends[index], &results[index]
+		result.Duplicate = result.Duplicate || !hasEvents && api.HasSkippingPart(appends)
+		if !part.SkipDuplicates || len(part.Events) == 0 {
+			continue
+		}
+		*result = api.AppendResult{Stream: part.Stream, FirstVersion: api.StreamEnd, History: ownHistory, Duplicate: true}
+		for _, sent := range part.Events {
+			stored := m.findEvent(part.Stream, sent.ID)
+			result.Events = append(result.Events, api.EventResult{Version: stored.Version, Duplicate: stored.Position <= previousEnd})
+			result.FirstVersion = min(result.FirstVersion, stored.Version)
+			result.LastVersion = max(result.LastVersion, stored.Version)
+			result.Position = max(result.Position, stored.Position)
+			result.Duplicate = result.Duplicate && stored.Position <= previousEnd
+		}
+	}
+	return results, refusal
+}

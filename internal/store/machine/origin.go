@@ -4,8 +4,8 @@
 package machine
 
 import (
-	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -33,16 +33,19 @@ type Origin struct {
 	Generation uint64
 	// Fences lists the restores of Realm from this mirror, oldest first.
 	Fences    []Fence
+	Promotion Promotion
 	Placement placement.Placement
 	// Deleted has the floor of a mirror that is not archived.
 	Deleted checkpoint.Root
+	// unwatchedCount is a count of events up to Watermark of which none is of a watched stream.
+	unwatchedCount api.Position
 }
 
 // CanResume reports whether the mirror has a fork that an Acceptance ends.
 func (o Origin) CanResume() bool { return len(o.ForkLineage) > 0 }
 
 // LogName identifies this history of Realm among peers and on disk. It never changes.
-func (o Origin) LogName() string { return fmt.Sprintf("%s.%d", o.Realm, o.Number) }
+func (o Origin) LogName() string { return o.Realm + "." + strconv.FormatUint(o.Number, 10) }
 
 // Fence ends an incarnation of an origin at a committed watermark. The only
 // event that may follow Parent is the RealmRestored event of Incarnation, which
@@ -64,10 +67,10 @@ func extractFenceID(incarnationID string) string {
 }
 
 // IsFenced reports whether a source with the given lineage belongs to an
-// incarnation that a fence has ended. Its bytes are refused, and its conflict
+// incarnation that a fence or a promotion has ended. Its bytes are refused, and its conflict
 // with the mirror is not a fork.
 func (o Origin) IsFenced(source Lineage) bool {
-	return len(source) > 0 && slices.ContainsFunc(o.Fences, func(fence Fence) bool {
+	return o.Promotion.Lineage.Supersedes(source.HistoryID()) || len(source) > 0 && slices.ContainsFunc(o.Fences, func(fence Fence) bool {
 		return extractFenceID(fence.ParentID) == extractFenceID(source[len(source)-1].ID)
 	})
 }
@@ -81,4 +84,6 @@ type Watermark struct {
 	Previous, Mark    event.Mark
 	// shared is how far the marked events repeat the latest archive of Origin.
 	shared event.Mark
+	// unwatchedCount is described in mirror_progress.go. It needs format.V3.
+	unwatchedCount api.Position
 }

@@ -94,10 +94,9 @@ func (b *batch) applyRelocation(reader *bincodec.Reader) {
 	if deletionEpoch := reader.Uvarint(); index < 0 || deletionEpoch != b.state.deletionEpoch || !b.state.canAssign(nodes, previous.Nodes) {
 		return
 	}
-	history := &b.state.histories[index]
+	history := b.state.histories[index]
 	if relocated, found := history.Placement.Relocate(previous, end, nodes, history.Watermark, history.IsArchive()); found {
-		b.state.histories, b.changedHistories = slices.Clone(b.state.histories), true
-		b.state.histories[index].Placement = relocated
+		b.editHistoryAt(index).Placement = relocated
 	}
 }
 
@@ -121,9 +120,13 @@ func (b *batch) applyDraining(node string, isDraining bool) {
 func (v *View) DrainingNodes() []string { return v.state.drainingNodes }
 
 // CountSegments returns the count of segments, started or not, whose copyset names node.
-func (v *View) CountSegments(node string) (count int) {
-	for index := range v.state.histories {
-		history := &v.state.histories[index]
+func (v *View) CountSegments(node string) int { return v.state.countSegments(node) }
+
+// CountSegments is View.CountSegments.
+func (m Manifest) CountSegments(node string) int { return m.state.countSegments(node) }
+
+func (s *state) countSegments(node string) (count int) {
+	for _, history := range s.histories {
 		if next := history.Placement.Next; next != nil && slices.Contains(next.Nodes, node) {
 			count++
 		}
@@ -136,21 +139,10 @@ func (v *View) CountSegments(node string) (count int) {
 	return count
 }
 
-// findLogName returns the index of the history with the given LogName, or -1.
-func (s *state) findLogName(logName string) int {
-	for index := range s.histories {
-		history := &s.histories[index]
-		if len(logName) > len(history.Realm) && logName[:len(history.Realm)] == history.Realm && history.LogName() == logName {
-			return index
-		}
-	}
-	return -1
-}
-
 // removePlacements returns the state of a backup, whose restore puts every mirror on all nodes.
 func (s state) removePlacements() state {
-	s.archive.mergeFloor = event.Mark{}
-	s.histories, s.drainingNodes = slices.Clone(s.histories), nil
+	s.archive.mergeFloor, s.role = event.Mark{}, roleState{}
+	s.histories, s.drainingNodes = copyHistories(s.histories), nil
 	for index := range s.histories {
 		s.histories[index].Placement = placement.Placement{}
 	}

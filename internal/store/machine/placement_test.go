@@ -190,7 +190,7 @@ func TestEarlierViewStaysCaughtUpAfterARelocatedSegmentIsDeleted(t *testing.T) {
 	r.announceCopyset("a", "b", "d")
 	r.receiveEvents(1300, "a", "b", "d")
 	r.commit(r.encodeWatermark(1300))
-	donor, history := r.nodes["c"], &r.nodes["d"].View().Histories()[0]
+	donor, history := r.nodes["c"], r.nodes["d"].View().Histories()[0]
 	earlier, sealed := donor.View(), history.Placement.ListSegments(history.Watermark)[0]
 	isComplete, err := r.nodes["d"].FillSegment(history, sealed)
 	require.True(t, isComplete, err)

@@ -117,6 +117,7 @@ func (v *View) PlanWatermarks(watermarks []Watermark) ([]byte, error) {
 		}
 		failures = errors.Join(failures, err)
 		if err == nil {
+			watermark.unwatchedCount = v.countUnwatchedEvents(history, &watermark)
 			planned = append(planned, watermark)
 		}
 	}

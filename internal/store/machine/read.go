@@ -37,6 +37,9 @@ func ResolveEventsRequest(request *api.ReadEventsRequest) (err error) {
 	} else if request.MinPosition > 0 {
 		return api.Errorf(api.CodeInvalidArgument, "min_position %d needs a realm", request.MinPosition)
 	}
+	if err := validateTokenFormat(request.TokenFormat); err != nil {
+		return err
+	}
 	if err := validatePrefix("stream_prefix", request.Filter.StreamPrefix); err != nil {
 		return err
 	}
@@ -162,6 +165,8 @@ func (v *View) readStreamPage(request api.ReadStreamRequest, maxBytes int) (api.
 // CheckStreamStart returns an error unless the read of a stream can continue in its current history.
 func (v *View) CheckStreamStart(request api.ReadStreamRequest) (err error) {
 	defer v.startRead().finishRead(&err)
+	origin, _ := api.SplitStream(request.Stream)
+	request.History, _ = v.state.priorityMarks.FindLosses(origin).ResolveAlias(request.History)
 	_, err = v.openStream(&request)
 	return err
 }
@@ -203,6 +208,7 @@ func (v *View) ReadEvents(request api.ReadEventsRequest) (api.EventPage, error) 
 // ReadEventsWithin is ReadEvents with maxBytes instead of api.MaxPageBytes.
 func (v *View) ReadEventsWithin(request api.ReadEventsRequest, maxBytes int) (page api.EventPage, err error) {
 	defer v.startRead().finishRead(&err)
+	defer v.addResumeCursor(&request, &err)
 	defer func() { event.RestoreResent(page.Events) }()
 	if err := ResolveEventsRequest(&request); err != nil {
 		return api.EventPage{}, err
@@ -240,6 +246,15 @@ func checkBackwardStart(request *api.ReadEventsRequest, head api.Cursor) error {
 }
 
 func (w window) isEmpty() bool { return w.after == w.last }
+
+// halve returns the half of the window that the replay examines first.
+func (w window) halve(isBackward bool) window {
+	count := (w.last - w.after) / 2
+	if isBackward {
+		return window{after: w.last - count, last: w.last}
+	}
+	return window{after: w.after, last: w.after + count}
+}
 
 // findExitCursor returns the After of the request that continues behind the window.
 func (w window) findExitCursor(isBackward bool) api.Cursor {
@@ -281,14 +296,49 @@ func (s *scan) findNext() api.Position {
 	return s.first
 }
 
+// read fails at a gap only if no position before that gap is left to examine.
 func (s *scan) read(maxEvents, maxBytes int) ([]api.Event, error) {
+	shortened := *s
+	events, err := s.readMatches(maxEvents, maxBytes)
+	gap := findGap(err)
+	if gap == nil {
+		return events, err
+	}
+	*s = shortened
+	switch {
+	case !s.request.Backward && s.first < gap.First && gap.First <= s.last:
+		shortened.last = gap.First - 1
+	case s.request.Backward && s.first <= gap.Last && gap.Last < s.last:
+		shortened.first = gap.Last + 1
+	default:
+		return nil, err
+	}
+	events, err = shortened.read(maxEvents, maxBytes)
+	switch {
+	case err != nil:
+		return nil, err
+	case !s.request.Backward:
+		shortened.last = s.last
+	case shortened.isDone():
+		shortened.first, shortened.last = s.first, gap.Last
+	default:
+		shortened.first = s.first
+	}
+	*s = shortened
+	return events, nil
+}
+
+func (s *scan) readMatches(maxEvents, maxBytes int) ([]api.Event, error) {
+	filter, grantedPrefixes, isReadable := s.resolveFilter()
+	if !isReadable {
+		return nil, s.skipUnreadable()
+	}
 	if s.findNext() > s.readable {
 		return nil, s.newBehindError()
 	}
 	first, last := s.first, min(s.last, s.readable)
-	filter := s.request.Filter.ResolveFor(s.realm)
 	page, err := s.readTimeRange(indexedlog.RangeRequest{
-		First: s.first, Last: last, Backward: s.request.Backward,
+		First: s.first, Last: last, Backward: s.request.Backward, Prefixes: grantedPrefixes,
 		Filter: filter, MaxEvents: maxEvents, MaxBytes: maxBytes, Concurrency: s.concurrency, LoadTimeout: s.view.loadTimeout,
 	})
 	s.isTimedOut = page.IsTimedOut

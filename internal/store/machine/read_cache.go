@@ -21,12 +21,16 @@ type readCache struct {
 	keptCounts []mergelog.Counts
 	// ownHistory is the result of View.ReadOwnHistory, or 0 until it is known.
 	ownHistory atomic.Uint64
+	// ancestors is the result of View.ListAncestors.
+	ancestors atomic.Pointer[api.Ancestors]
 	// lineages maps each *indexedlog.Log to its *recordedLineage.
 	lineages sync.Map
 	// checkedLineages has, by mergelog.Source, the lineages of the mirrors without a resolved fork that a token was checked against.
 	checkedLineages [mergelog.MaxSources]atomic.Pointer[recordedLineage]
 	// mergedCursors is the last result of View.loadMergedCursors.
 	mergedCursors atomic.Pointer[cursorEncoding]
+	// origins is the last result of View.ListOrigins.
+	origins atomic.Pointer[cachedOrigins]
 }
 
 func (c *readCache) isRestored() bool { return len(c.own) > 1 }

@@ -71,7 +71,7 @@ func (v *View) findOrdinal(name string, position api.Position) (id mergelog.Sour
 	}
 	namedIndex := v.state.findHistory(name)
 	for index := namedIndex; index >= 0; index-- {
-		if history := &v.state.histories[index]; history.Realm == v.state.histories[namedIndex].Realm && position > history.Base.Position {
+		if history := v.state.histories[index]; history.Realm == v.state.histories[namedIndex].Realm && position > history.Base.Position {
 			return firstMirrorIndex + mergelog.Source(index), uint64(position - history.Base.Position), position <= history.Watermark.Position
 		}
 	}

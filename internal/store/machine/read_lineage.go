@@ -10,6 +10,9 @@ import (
 	"github.com/kolvana/realmlog/internal/log/indexedlog"
 )
 
+// maxScannedLineagePositions are examined faster by their headers than by two queries of the index.
+const maxScannedLineagePositions = 512
+
 // recordedLineage caches the histories that the stream REALM/$realm of one log records.
 type recordedLineage struct {
 	// mutex is held while the log is read, so that concurrent readers share one scan.
@@ -37,7 +40,8 @@ func (r *recordedLineage) load(found *source, end api.Position) (history.Lineage
 		return r.lineage.Truncate(end), nil
 	}
 	indexEnd := found.log.FindUnindexedStart(end) - 1
-	if r.end < indexEnd {
+	isShort := r.end > found.log.Checkpoint().Floor.Position && end-r.end <= maxScannedLineagePositions && found.log.IsLocal(eventlog.Range{First: r.end + 1, Last: end})
+	if r.end < indexEnd && !isShort {
 		incarnations, err := loadIncarnations(found.log, found.realm, api.Version(len(r.lineage)), indexEnd)
 		if err != nil {
 			return nil, err
@@ -200,7 +204,7 @@ func (v *View) loadReaderLineage(found *source, end api.Position) (history.Linea
 // openPredecessor returns the complete archive that found replaced. The number of found must not be 0.
 func (v *View) openPredecessor(found *source) (source, error) {
 	for index := range v.state.histories {
-		if candidate := &v.state.histories[index]; candidate.Number == found.number-1 && candidate.Realm == found.realm {
+		if candidate := v.state.histories[index]; candidate.Number == found.number-1 && candidate.Realm == found.realm {
 			return v.openCaughtUpHistory(candidate)
 		}
 	}

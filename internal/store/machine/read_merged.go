@@ -51,30 +51,47 @@ type mergeInput struct {
 // mergeEvents returns a page whose cursors are indexes.
 func (r *mergedReplay) mergeEvents(maxBytes int) (api.EventPage, error) {
 	m, request := &merger{mergedReplay: r, maxBytes: maxBytes}, &r.request
-	head := m.order.End()
-	if request.Stale {
-		var err error
-		head, err = r.view.findReadableHead(m.order, &request.Filter)
-		if err := cmp.Or(err, checkBackwardStart(request, head)); err != nil {
-			return api.EventPage{}, err
-		}
+	// One more cursor than the page can have tells whether it is the last.
+	horizon := m.order.End()
+	if request.Filter.IsZero() && !request.Backward {
+		horizon = min(horizon, min(horizon, request.After)+api.Cursor(request.Limit)+1)
 	}
-	remaining := newWindow(request, head)
+	remaining, err := r.findWindow(horizon)
+	if err != nil {
+		return api.EventPage{}, err
+	}
 	examined := m.narrowWindow(remaining)
-	err := m.readWindow(examined)
+	err = m.readWindow(examined)
 	if err == nil && len(m.inputs) == 0 && len(m.events) < m.expectedCount && examined != remaining {
 		// The window had placeholders, abandoned events or events that the token covers, so the page reaches further.
+		if remaining, err = r.findWindow(m.order.End()); err != nil {
+			return api.EventPage{}, err
+		}
 		m, examined = &merger{mergedReplay: r, maxBytes: maxBytes}, remaining
+		err = m.readWindow(examined)
+	}
+	// Lost merge records have no known cursors. So the window shrinks until it ends before them, or starts with them.
+	for len(m.events) == 0 && isMergeLogGap(err) && examined.last-examined.after > 1 {
+		m, examined = &merger{mergedReplay: r, maxBytes: maxBytes}, examined.halve(request.Backward)
 		err = m.readWindow(examined)
 	}
 	// A page with events ends where a mirror is behind or events are deleted, and the next request waits or fails.
 	if err != nil && (!errors.Is(err, ErrMirrorBehind) && !event.IsDeleted(err) || len(m.events) == 0) {
 		return api.EventPage{}, err
 	}
+	if err != nil {
+		// The failure may have left an input without a cursor.
+		return api.EventPage{Events: m.events, Cursor: m.events[len(m.events)-1].Cursor}, nil
+	}
 	if len(m.inputs) > 0 {
 		return api.EventPage{Events: m.events, Cursor: findCursorBefore(m.inputs[0].cursor, request.Backward)}, nil
 	}
 	return api.EventPage{Events: m.events, Cursor: examined.findExitCursor(request.Backward), End: examined == remaining}, nil
+}
+
+func isMergeLogGap(err error) bool {
+	gap := findGap(err)
+	return gap != nil && gap.Log == MergeLogName
 }
 
 func (m *merger) readWindow(examined window) error {
@@ -87,13 +104,32 @@ func (m *merger) readWindow(examined window) error {
 	return m.fillPage()
 }
 
-// findReadableHead returns the end of the longest prefix of the order in which
-// this node holds every event that can match filter.
-func (v *View) findReadableHead(order *mergelog.Order, filter *api.Filter) (api.Cursor, error) {
+// findWindow returns the cursors that the request can reach. For a stale one it is exact only up to horizon.
+func (r *mergedReplay) findWindow(horizon api.Cursor) (_ window, err error) {
+	head := r.order.End()
+	if r.request.Stale {
+		head, err = r.view.findReadableHead(r.order, &r.request, horizon)
+		err = cmp.Or(err, checkBackwardStart(&r.request, head))
+	}
+	return newWindow(&r.request, head), err
+}
+
+// findReadableHead returns the end of the longest prefix of the order in which this node holds every event that can match request.
+// For a forward replay it opens only the logs with events from its start to horizon, so a page costs nothing for the other origins.
+func (v *View) findReadableHead(order *mergelog.Order, request *api.ReadEventsRequest, horizon api.Cursor) (api.Cursor, error) {
 	head := order.End()
-	for index := range v.state.histories {
-		history := &v.state.histories[index]
-		if !filter.SelectsRealm(history.Realm) {
+	var passed, reached mergelog.Counts
+	isBounded := !request.Backward
+	if isBounded {
+		var passedErr, reachedErr error
+		passed, passedErr = order.CountsAt(min(request.After, head))
+		reached, reachedErr = order.CountsAt(horizon)
+		// Lost merge records exclude no log.
+		isBounded = passedErr == nil && reachedErr == nil
+	}
+	for index, history := range v.state.histories {
+		id := firstMirrorIndex + mergelog.Source(index)
+		if isBounded && passed.Of(id) == reached.Of(id) || !request.Filter.SelectsRealm(history.Realm) {
 			continue
 		}
 		found, err := v.openHistory(history)
@@ -102,7 +138,7 @@ func (v *View) findReadableHead(order *mergelog.Order, filter *api.Filter) (api.
 		}
 		if readable := max(found.readable, found.base); readable < found.committed {
 			ordinal := uint64(readable + 1 - found.base)
-			span, err := order.FindSpan(firstMirrorIndex+mergelog.Source(index), ordinal)
+			span, err := order.FindSpan(id, ordinal)
 			if err != nil {
 				return 0, err
 			}
@@ -209,19 +245,25 @@ func (m *merger) advanceInput(input *mergeInput) error {
 	return nil
 }
 
-// readChunk reads the next matches of input. Unless the window is the page, the share of each
-// source in the page is unknown, so chunks start small and double.
+// readChunk reads the next matches of input.
 func (m *merger) readChunk(input *mergeInput) (err error) {
 	if input.isDone() {
 		return nil
 	}
-	maxEvents := m.request.Limit - len(m.events)
+	maxEvents, maxBytes := m.computeChunkLimits(input)
+	input.chunkEvents = maxEvents
+	input.matches, err = input.read(maxEvents, maxBytes)
+	return err
+}
+
+// computeChunkLimits bounds the next read of input. Unless the window is the page, the
+// share of each source in the page is unknown, so chunks start small and double.
+func (m *merger) computeChunkLimits(input *mergeInput) (maxEvents, maxBytes int) {
+	maxEvents = m.request.Limit - len(m.events)
 	if m.expectedCount == 0 {
 		maxEvents = min(maxEvents, max(2*input.chunkEvents, maxEvents/len(m.inputs), minChunkEvents))
-		input.chunkEvents = maxEvents
 	}
-	input.matches, err = input.read(maxEvents, max((m.maxBytes-m.byteCount)/len(m.inputs), min(m.maxBytes, minChunkBytes)))
-	return err
+	return maxEvents, max((m.maxBytes-m.byteCount)/len(m.inputs), min(m.maxBytes, minChunkBytes))
 }
 
 // takeSpan moves the matches in the current span of input to the page.

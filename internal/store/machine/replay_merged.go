@@ -17,6 +17,10 @@ type mergedReplay struct {
 	request api.ReadEventsRequest
 	token   history.Token
 	cursors *cursorEncoding
+	// mayCompact is true if the token of the result becomes compact once it has too many points.
+	mayCompact bool
+	// provisionalRealms have a point that checkPoints could not decide, because this node cannot read its event.
+	provisionalRealms map[string]bool
 }
 
 func (r *mergedReplay) readPage(maxBytes int) (api.EventPage, error) {
@@ -35,8 +39,30 @@ func (r *mergedReplay) readPage(maxBytes int) (api.EventPage, error) {
 	if page.Cursor > r.order.End() && r.request.History == api.CurrentHistory {
 		page.History = api.CurrentHistory // The reader still waits for a future cursor.
 	}
+	page.UnverifiedOrigins = r.listUnverifiedOrigins()
+	index := page.Cursor
 	err = r.view.finishPage(&page, &r.request, r.cursors, &r.token)
+	if err == nil && !r.request.Backward {
+		page.Token, err = r.encodeToken(index)
+	}
 	return page, err
+}
+
+// listUnverifiedOrigins returns the selected realms of which the token has a point beyond the mirror, or without a mirror.
+func (r *mergedReplay) listUnverifiedOrigins() (origins []string) {
+	for _, point := range r.token.Points {
+		var end api.Position
+		for _, index := range r.view.listHistoryIndexes(point.Realm) {
+			// The last log of an origin that has merged events decides, as in checkPoints.
+			if mirrored := r.view.state.histories[index]; mirrored.hasDiverged() {
+				end = mirrored.Watermark.Position
+			}
+		}
+		if point.Position > end && point.Realm != r.view.machine.realm && r.request.Filter.SelectsRealm(point.Realm) {
+			origins = append(origins, point.Realm)
+		}
+	}
+	return origins
 }
 
 // resolveStart replaces request.After with its index.
@@ -53,9 +79,8 @@ func (r *mergedReplay) resolveStart() (err error) {
 	if isInvalidHint(&r.request, err) {
 		index, err = 0, nil
 	}
-	if err == nil && r.request.Token == "" && index > 0 {
-		err = r.derivePoints(index, laterAbandoned)
-		r.token.IsBare = index > r.order.End()
+	if err == nil {
+		err = r.resolvePoints(index, laterAbandoned)
 	}
 	if r.request.Backward {
 		r.token.Points = nil
@@ -81,32 +106,12 @@ func (r *mergedReplay) decodeAfter() (index api.Cursor, laterAbandoned []abandon
 	return r.cursors.decodeAfter(r.view, request, &r.token, r.order.End(), !request.Stale && !isCurrent)
 }
 
-// derivePoints gives the token the last event of each origin up to index.
-// It fails if the reader has received an event of laterAbandoned.
-func (r *mergedReplay) derivePoints(index api.Cursor, laterAbandoned []abandonedRange) error {
-	counts, err := r.order.CountsAt(min(index, r.order.End()))
-	for id := mergelog.OwnSource; err == nil && int(id) < len(counts); id++ {
-		realm, base := r.view.describeSource(id)
-		if counts.Of(id) == 0 || !r.request.Filter.SelectsRealm(realm) {
-			continue
-		}
-		last := base + api.Position(counts.Of(id))
-		r.token.SetPoint(history.Point{Realm: realm, Position: min(last, r.findMergedEnd(id))})
-		for _, abandoned := range laterAbandoned {
-			if abandoned.Realm == realm && int(id-firstMirrorIndex) <= abandoned.archiveIndex {
-				err = cmp.Or(err, r.view.checkNoneReceived(&r.request, abandoned, min(last, r.findEndBefore(id, abandoned.successorIndex))))
-			}
-		}
-	}
-	return err
-}
-
 // describeSource returns the origin of source id, and the position before its first merged event.
 func (v *View) describeSource(id mergelog.Source) (realm string, base api.Position) {
 	if id == mergelog.OwnSource {
 		return v.machine.realm, 0
 	}
-	mirrored := &v.state.histories[id-firstMirrorIndex]
+	mirrored := v.state.histories[id-firstMirrorIndex]
 	return mirrored.Realm, mirrored.Base.Position
 }
 
@@ -114,7 +119,7 @@ func (v *View) openMergedSource(id mergelog.Source) (source, error) {
 	if id == mergelog.OwnSource {
 		return v.openSource(v.machine.realm)
 	}
-	return v.openHistory(&v.state.histories[id-firstMirrorIndex])
+	return v.openHistory(v.state.histories[id-firstMirrorIndex])
 }
 
 // findMergedEnd returns the last position of source id that is not abandoned.
@@ -141,8 +146,12 @@ func (r *mergedReplay) checkPoints() error {
 		return err
 	}
 	r.view.preloadLineages(slices.Clone(prefixes))
+	r.provisionalRealms = map[string]bool{}
 	for _, prefix := range prefixes {
 		point := r.token.FindPoint(prefix.found.realm)
+		if point.Position > prefix.found.readable {
+			r.provisionalRealms[point.Realm] = true
+		}
 		err := r.view.checkPoint(&prefix.found, point, r.request.Stale)
 		if err == nil {
 			err = r.view.bindPoint(&r.token, &prefix.found, point)

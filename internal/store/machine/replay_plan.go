@@ -2,12 +2,14 @@ package machine
 
 import (
 	"cmp"
-	"container/heap"
+	"slices"
+	"strings"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/log/eventlog"
 	"github.com/kolvana/realmlog/internal/log/history"
 	"github.com/kolvana/realmlog/internal/replay"
+	"github.com/kolvana/realmlog/internal/store/mergelog"
 )
 
 // PlanReplay is replay.Source.PlanReplay without Mirror. The plan has only committed
@@ -58,39 +60,51 @@ func (p *planner) selectWindow(after, head api.Cursor, cursors *cursorEncoding) 
 	return nil
 }
 
-// listHolders returns the members that store a prefix of positions, or nil if all do, and the end of that prefix.
-func (v *View) listHolders(found *source, positions eventlog.Range) (nodes []string, last api.Position) {
+// listHolders returns the members that store each part of positions. Those of a part are nil if all do.
+func (v *View) listHolders(found *source, positions eventlog.Range) (nodes []string, later []replay.Holders) {
 	index := v.state.findHistory(found.name)
 	if index < 0 {
-		return nil, positions.Last
+		return nil, nil
 	}
-	mirrored := &v.state.histories[index]
+	mirrored := v.state.histories[index]
 	segment := mirrored.Placement.FindSegment(positions.First, mirrored.Watermark)
-	return segment.Nodes, min(positions.Last, segment.End.Position)
+	for nodes = segment.Nodes; segment.End.Position < positions.Last; {
+		first := segment.End.Position + 1
+		segment = mirrored.Placement.FindSegment(first, mirrored.Watermark)
+		later = append(later, replay.Holders{First: first, Nodes: segment.Nodes})
+	}
+	return nodes, later
 }
 
 // addLog adds found to the plan, and returns the last of positions that the plan can have. The first must be readable.
-func (p *planner) addLog(found *source, positions eventlog.Range) (api.Position, error) {
+func (p *planner) addLog(found *source, positions eventlog.Range) (_ api.Position, err error) {
 	positions.Last = min(positions.Last, found.readable)
-	nodes, last := p.view.listHolders(found, positions)
-	lineage, err := p.view.loadReaderLineage(found, last)
-	p.Logs = append(p.Logs, replay.Log{Name: found.name, Realm: found.realm, Lineage: lineage, Nodes: nodes})
-	return last, err
+	log := replay.Log{Name: found.name, Realm: found.realm}
+	log.Nodes, log.LaterHolders = p.view.listHolders(found, positions)
+	log.Lineage, err = p.view.loadReaderLineage(found, positions.Last)
+	p.Logs = append(p.Logs, log)
+	return positions.Last, err
 }
 
-// finishPlan sets the cursor at the end of the window, and the token that continues start there.
+// finishPlan sets the cursor at the end of the window, and advances start to it.
 func (p *planner) finishPlan(start *history.Token) (err error) {
 	ends := make([]api.Position, len(p.Logs))
 	for _, run := range p.Runs {
 		ends[run.LogIndex] = run.Last
 	}
-	for index, log := range p.Logs {
+	// In this order, a token without points grows only at its end.
+	indexes := make([]int, len(p.Logs))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	slices.SortFunc(indexes, func(a, b int) int { return cmp.Or(strings.Compare(p.Logs[a].Realm, p.Logs[b].Realm), a-b) })
+	for _, index := range indexes {
+		log := &p.Logs[index]
 		start.AdvanceTo(history.Point{Realm: log.Realm, History: log.Lineage.FindHistory(ends[index]), Position: ends[index]})
 		err = cmp.Or(err, p.view.markIfFiltered(start, log.Realm))
 	}
 	p.Cursor = p.offset + p.window.last
 	start.Realm, start.History, start.Cursor, start.Offset = p.request.Replay.Realm, p.History, p.Cursor, p.offset
-	p.Token = start.Encode()
 	return err
 }
 
@@ -113,7 +127,9 @@ func (p *planner) planRealm() error {
 	}
 	p.Runs = []replay.Run{{First: first, Last: last, FirstCursor: p.offset + api.Cursor(first)}}
 	p.window.last, p.History = api.Cursor(last), p.Logs[0].Lineage.Latest()
-	return p.finishPlan(&r.token)
+	err = p.finishPlan(&r.token)
+	p.Token = r.token.Encode()
+	return err
 }
 
 func (p *planner) planMerged() error {
@@ -141,46 +157,51 @@ func (p *planner) planMerged() error {
 		return err
 	}
 	p.History, err = p.view.ReadOwnHistory()
-	return cmp.Or(err, p.finishPlan(&r.token))
+	if err := cmp.Or(err, p.finishPlan(&r.token)); err != nil {
+		return err
+	}
+	p.Token, err = r.encodeToken(p.window.last)
+	return err
 }
 
 // addRuns takes the spans of the inputs of m in the order of their cursors. It shortens the window if one does not fit the plan.
-func (p *planner) addRuns(m *merger) error {
+func (p *planner) addRuns(m *merger) (err error) {
 	type plannedInput struct {
+		*mergeInput
 		logIndex int
-		last     api.Position
+		// plannedEnd is the last position that the plan can have, or 0 before the log is added.
+		plannedEnd api.Position
 	}
-	planned := map[*mergeInput]plannedInput{}
-	for len(m.inputs) > 0 && len(p.Runs) < replay.MaxPlanRuns {
-		input := m.inputs[0]
-		log, isPlanned := planned[input]
-		if !isPlanned && !p.request.Grants.AllowsAny(input.realm+"/") {
-			heap.Pop(m)
-			continue
+	inputs := make([]plannedInput, int(firstMirrorIndex)+len(p.view.state.histories))
+	for _, input := range m.inputs {
+		if p.request.Grants.AllowsAny(input.realm + "/") {
+			inputs[input.id].mergeInput = input
 		}
-		if !isPlanned && input.first <= input.readable {
-			last, err := p.addLog(&input.source, eventlog.Range{First: input.first, Last: input.last})
-			if err != nil {
-				return err
+	}
+	visitErr := m.order.VisitSpans(p.window.after, func(id mergelog.Source, span mergelog.Span) bool {
+		input := &inputs[id]
+		if input.mergeInput == nil || input.first > min(input.base+api.Position(span.Last), input.last) {
+			return span.CursorOf(span.Last) < p.window.last
+		}
+		if input.plannedEnd == 0 && input.first <= input.readable && len(p.Runs) < replay.MaxPlanRuns {
+			input.logIndex = len(p.Logs)
+			if input.plannedEnd, err = p.addLog(&input.source, eventlog.Range{First: input.first, Last: input.last}); err != nil {
+				return false
 			}
-			log = plannedInput{len(p.Logs) - 1, last}
-			planned[input] = log
 		}
-		if input.first > log.last && len(p.Runs) == 0 {
-			return input.newBehindError()
+		spanEnd := min(input.base+api.Position(span.Last), input.last)
+		if input.first <= input.plannedEnd && len(p.Runs) < replay.MaxPlanRuns {
+			run := replay.Run{LogIndex: input.logIndex, First: input.first, Last: min(spanEnd, input.plannedEnd)}
+			run.FirstCursor = p.offset + span.CursorOf(uint64(input.first-input.base))
+			p.Runs, input.first = append(p.Runs, run), run.Last+1
 		}
-		if input.first > log.last {
-			break
+		if input.first <= spanEnd {
+			p.window.last = span.CursorOf(uint64(input.first-input.base)) - 1
+			if len(p.Runs) == 0 {
+				err = input.newBehindError()
+			}
 		}
-		last := min(input.base+api.Position(input.span.Last), log.last)
-		p.Runs = append(p.Runs, replay.Run{LogIndex: log.logIndex, First: input.first, Last: last, FirstCursor: p.offset + input.cursor})
-		input.first = last + 1
-		if err := m.advanceInput(input); err != nil {
-			return err
-		}
-	}
-	if len(m.inputs) > 0 {
-		p.window.last = m.inputs[0].cursor - 1
-	}
-	return nil
+		return span.CursorOf(span.Last) < p.window.last
+	})
+	return cmp.Or(err, visitErr)
 }

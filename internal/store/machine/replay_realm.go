@@ -20,10 +20,12 @@ type realmReplay struct {
 
 // unpackToken decodes request.Token, and replaces After and History with its own if they apply to this replay.
 func (v *View) unpackToken(request *api.ReadEventsRequest) (history.Token, error) {
-	token, err := history.DecodeToken(request.Token)
+	token, err := history.DecodeAnyToken(request.Token)
 	switch {
 	case err != nil || request.Token == "":
 		return token, err
+	case token.IsCompact && request.Realm != "":
+		return history.DecodeToken(request.Token)
 	case request.Backward:
 		return token, api.Errorf(api.CodeInvalidArgument, "a token resumes only a forward replay")
 	case request.After != 0 && request.After != token.Cursor:
@@ -43,7 +45,7 @@ func (v *View) unpackToken(request *api.ReadEventsRequest) (history.Token, error
 // isInvalidHint reports whether err refuses only the cursor in a token, whose points then decide alone.
 func isInvalidHint(request *api.ReadEventsRequest, err error) bool {
 	code := api.CodeOf(err)
-	return request.Token != "" && (code == api.CodeFailedPrecondition || code == api.CodeUnavailable)
+	return request.Token != "" && !history.IsCompact(request.Token) && (code == api.CodeFailedPrecondition || code == api.CodeUnavailable)
 }
 
 // checkPoint is checkPosition for an event that a reader has received.
@@ -60,7 +62,7 @@ func (v *View) checkPoint(found *source, point history.Point, isStale bool) erro
 	return v.checkUnfilteredPoint(found, point)
 }
 
-// finishPage replaces the indexes in page with cursors, and gives it the token that continues token.
+// finishPage replaces the indexes in page with cursors, and advances token past it.
 func (v *View) finishPage(page *api.EventPage, request *api.ReadEventsRequest, cursors *cursorEncoding, token *history.Token) (err error) {
 	index := page.Cursor
 	cursors.current().encodePage(page)
@@ -69,7 +71,6 @@ func (v *View) finishPage(page *api.EventPage, request *api.ReadEventsRequest, c
 		token.IsBare = token.IsBare || slices.ContainsFunc(token.Points, func(point history.Point) bool { return point.History == 0 && point.Position > 0 })
 		err = v.markFilteredPoints(token, page.Events)
 		token.Realm, token.History, token.Cursor, token.Offset = request.Realm, page.History, page.Cursor, page.Cursor-index
-		page.Token = token.Encode()
 	}
 	return err
 }
@@ -178,6 +179,10 @@ func (r *realmReplay) readPage(maxBytes int) (api.EventPage, error) {
 		return api.EventPage{}, err
 	}
 	page, err := r.readEvents(maxBytes)
+	if err == nil && start.Position > r.found.committed && history.IsSpecific(start.History) && r.found.name != r.view.machine.realm {
+		page.UnverifiedOrigins = []string{r.found.realm}
+		err = r.checkEndIsKnown(start)
+	}
 	if err == nil {
 		page.History, err = r.view.findHistoryAt(&r.found, max(1, findRequiredPosition(page.Cursor, r.request.Backward)), r.request.History)
 	}
@@ -189,7 +194,24 @@ func (r *realmReplay) readPage(maxBytes int) (api.EventPage, error) {
 		r.cursors = &cursorEncoding{ranges: []cursorRanges{newCursorRanges(nil)}}
 	}
 	err = r.view.finishPage(&page, &r.request, r.cursors, &r.token)
+	if !r.request.Backward {
+		page.Token = r.token.Encode()
+	}
 	return page, err
+}
+
+// checkEndIsKnown refuses to report the end of the replay after start, which is beyond the mirror, if the mirror has another history.
+// Its events may then be ones that the reader needs. A request that waits, or selects no event, claims no end.
+func (r *realmReplay) checkEndIsKnown(start history.Point) error {
+	if filter := &r.request.Filter; r.request.Wait || filter.EndsBeforeEveryEvent() || !filter.SelectsRealm(r.found.realm) {
+		return nil
+	}
+	shared, err := r.view.findSharedPrefixOf(&r.found, history.RemoveBranch(start.History))
+	if err != nil || shared.isKnown {
+		return err
+	}
+	return api.Errorf(api.CodeUnavailable, "the replay continues after position %d of history %s, which the mirror of realm %q does not have; "+
+		"repeat the request once that realm is linked and mirrored, which tells whether the position is lost", start.Position, start.History, r.found.realm)
 }
 
 // bindPoint stores a valid point in token, with the history of its event and its holder if this node can read that event.

@@ -39,6 +39,7 @@ type DiskReserve struct {
 	ReadStatus   func() core.Status
 
 	isBelowReserve atomic.Bool
+	spareBytes     atomic.Uint64
 	// isProbeDue is true from RequestProbe, and hasFailedProbe from a probe that got syscall.ENOSPC, until the next probe.
 	isProbeDue, hasFailedProbe atomic.Bool
 	// uncheckedBytes belongs to the caller of CountWrittenBytes.
@@ -68,6 +69,7 @@ func (r *DiskReserve) CheckFreeSpace() {
 		slog.Warn("cannot read the free disk space", "error", err)
 		return
 	}
+	r.spareBytes.Store(freeBytes - min(freeBytes, r.MinFreeBytes))
 	threshold := r.MinFreeBytes
 	if r.isBelowReserve.Load() {
 		threshold += threshold / 8
@@ -76,6 +78,9 @@ func (r *DiskReserve) CheckFreeSpace() {
 		slog.Warn("free disk space crossed the reserve", "refusing_appends", isFull, "free_bytes", freeBytes, "reserve_bytes", r.MinFreeBytes)
 	}
 }
+
+// CountSpareBytes returns the free space above the reserve at the last CheckFreeSpace.
+func (r *DiskReserve) CountSpareBytes() uint64 { return r.spareBytes.Load() }
 
 // RequestProbe makes the next ProbeSpace write. It is for a failed write, whose cause may be a quota or a lack of inodes.
 func (r *DiskReserve) RequestProbe() { r.isProbeDue.Store(true) }

@@ -37,7 +37,10 @@ func (v *View) PlanRelease(ctx context.Context, request ReleaseRequest) (_ Relea
 			break
 		}
 		catalog := v.ArchivedLog(log.PeerName).Catalog
-		segment, err := v.machine.config.Archive.VerifyPosition(ctx, catalog, segment.End.Position, log.Events, log.Indexed != nil)
+		err := v.CheckArchive(ctx)
+		if err == nil {
+			segment, err = v.machine.config.Archive.VerifyPosition(ctx, catalog, segment.End.Position, log.Events, log.Indexed != nil)
+		}
 		if err != nil {
 			request.Failures[log.PeerName] = err
 			continue

@@ -38,11 +38,15 @@ func (v *View) evaluateAppends(entries []core.Entry) ([]api.Event, error) {
 		return nil, nil
 	}
 	own := v.machine.own
-	b := batch{realm: v.machine.realm, own: own, state: v.state, storedEnd: v.state.ownEnd, deleted: own.Checkpoint()}
+	b := batch{realm: v.machine.realm, own: own, policy: v.machine.config.RetentionPolicy, state: v.state, storedEnd: v.state.ownEnd, deleted: own.Checkpoint()}
 	for _, entry := range entries {
 		b.entryTime = clampCommitTime(entry.Time, b.state.commitTime)
 		for _, command := range entry.Commands {
-			if b.appends = DecodeAppendCommand(command); b.appends == nil {
+			if b.state.supersession != nil || len(command) > 0 && (command[0] == commandSupersession || command[0] == commandRoleChange) {
+				// No later append is accepted in this role.
+				return b.events, nil
+			}
+			if b.appends = DecodeAppendCommand(command); b.appends == nil || b.isOfEarlierRole(command) {
 				continue
 			}
 			// Only the writer of the log may answer lookups in advance.

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/kolvana/realmlog/api"
@@ -60,7 +59,7 @@ func (v *View) PlanRebuiltBackup() (rebuilt RebuiltBackup, _ error) {
 		if !isComplete {
 			rebuilt.Omissions = append(rebuilt.Omissions, describeOmission(&history))
 		}
-		manifest.state.histories, rebuilt.Logs, previous = append(manifest.state.histories, history), append(rebuilt.Logs, log.EventLog()), log
+		manifest.state.histories, rebuilt.Logs, previous = append(manifest.state.histories, &history), append(rebuilt.Logs, log.EventLog()), log
 	}
 	rebuilt.Manifest = manifest
 	return rebuilt, nil
@@ -108,7 +107,7 @@ func describeOmission(history *History) string {
 // CheckPlacedMirrorsReadable returns ErrMirrorBehind if neither this node, a peer nor the archive supplies a segment.
 func (v *View) CheckPlacedMirrorsReadable() error {
 	for index := range v.state.histories {
-		history := &v.state.histories[index]
+		history := v.state.histories[index]
 		if !history.Placement.IsPlaced() {
 			continue
 		}
@@ -151,7 +150,7 @@ func (s *Staging) mergeUnorderedMirrors() error {
 	state, merge := &s.manifest.state, s.machine.merge
 	var runs []mergelog.Run
 	for index := range state.histories {
-		history := &state.histories[index]
+		history := state.histories[index]
 		mergedEnd, isExtended := s.extendedAfter[history.LogName()]
 		if mergedEnd = max(mergedEnd, history.Base.Position); (isExtended || state.mergeTip.End == 0) && history.Watermark.Position > mergedEnd {
 			runs = append(runs, mergelog.Run{Source: firstMirrorIndex + mergelog.Source(index), Count: uint64(history.Watermark.Position - mergedEnd)})
@@ -170,7 +169,7 @@ func (s *Staging) mergeUnorderedMirrors() error {
 }
 
 // listStoredHistories returns a History without watermark for each directory of a mirror and each of known, by origin and number.
-func (m *Machine) listStoredHistories(known []History) (histories []History, _ error) {
+func (m *Machine) listStoredHistories(known []*History) (histories []History, _ error) {
 	names, err := m.config.FS.List(filepath.Join(m.config.Directory, MirrorsDirectory))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -179,9 +178,8 @@ func (m *Machine) listStoredHistories(known []History) (histories []History, _ e
 		names = append(names, known[index].LogName())
 	}
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
-		realm, suffix, _ := strings.Cut(name, ".")
-		if number, err := strconv.ParseUint(suffix, 10, 64); err == nil && api.ValidateRealm(realm) == nil {
-			histories = append(histories, History{Origin: Origin{Realm: realm, Number: number, Generation: number}, Name: realm})
+		if origin, isValid := parseLogName(name); isValid {
+			histories = append(histories, History{Origin: origin, Name: origin.Realm})
 		}
 	}
 	slices.SortFunc(histories, func(a, b History) int {
@@ -212,7 +210,7 @@ func (v *View) describeStoredHistory(history *History, known *state, joiner arch
 	// A fork has at least one event on each side.
 	isComplete = len(local.ListAbsent()) == 0 && (end > 0 || !history.IsArchive())
 	if index := known.findLogName(history.LogName()); index >= 0 {
-		committed := &known.histories[index]
+		committed := known.histories[index]
 		if committed.Deleted.Floor.Position > 0 {
 			return nil, false, v.machine.newIncompleteSalvageError(committed.Name)
 		}

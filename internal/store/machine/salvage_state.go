@@ -17,15 +17,16 @@ const salvageStateFile = "salvage-state"
 // SalvageStateWriter keeps salvageStateFile current. It is for one caller at a time.
 type SalvageStateWriter struct {
 	Machine *Machine
-	saved   []History
+	saved   []*History
 }
 
 // SaveChanges rewrites the file unless only watermarks have changed. The node must be confirmed.
 func (w *SalvageStateWriter) SaveChanges() error {
 	view, config := w.Machine.View(), &w.Machine.config
-	if slices.EqualFunc(w.saved, view.state.histories, func(a, b History) bool {
-		return a.Name == b.Name && a.Generation == b.Generation && a.Placement.Epoch == b.Placement.Epoch && a.Placement.Target().After == b.Placement.Target().After
+	if slices.EqualFunc(w.saved, view.state.histories, func(a, b *History) bool {
+		return a == b || a.Name == b.Name && a.Generation == b.Generation && a.Placement.Epoch == b.Placement.Epoch && a.Placement.Target().After == b.Placement.Target().After
 	}) {
+		w.saved = view.state.histories
 		return nil
 	}
 	manifest, err := view.Manifest()

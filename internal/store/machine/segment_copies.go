@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -68,7 +69,7 @@ func (m *Machine) ListMissingSegments(history *History) ([]placement.Segment, er
 }
 
 // FillSegment copies, verifies and syncs the next file of a segment that is sealed
-// or ends an archive. It reports whether this node then holds the segment.
+// or ends an archive, from its nodes or else as a lostSegment. It reports whether this node then holds the segment.
 func (m *Machine) FillSegment(history *History, segment placement.Segment) (isComplete bool, _ error) {
 	log, err := m.OpenHistory(history)
 	if err == nil {
@@ -81,6 +82,12 @@ func (m *Machine) FillSegment(history *History, segment placement.Segment) (isCo
 	for _, absent := range log.ListAbsent() {
 		if missing := (eventlog.Range{First: max(absent.First, positions.First), Last: min(absent.Last, positions.Last)}); missing.First <= missing.Last {
 			_, err = log.Fill(segment.After, missing, m.config.PaceRepair)
+			if errors.Is(err, ErrMirrorBehind) {
+				_, otherErr := log.FillFrom(m.newLostSegment(history, segment.End), segment.After, missing, m.config.PaceRepair)
+				if err = errors.Join(err, otherErr); otherErr == nil {
+					err = nil
+				}
+			}
 			break
 		}
 	}

@@ -127,7 +127,7 @@ func (m *Machine) deleteRange(history *History, positions eventlog.Range) error 
 		if index < 0 {
 			return errPlacementChanged
 		}
-		latest := &current.histories[index]
+		latest := current.histories[index]
 		isNeeded := m.isTarget(latest) && positions.Last > latest.Placement.Target().After.Position
 		if isNeeded || slices.ContainsFunc(listOverlapping(latest, positions), m.isAssigned) {
 			return errPlacementChanged

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/bincodec"
+	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/log/eventlog"
 	"github.com/kolvana/realmlog/internal/log/history"
 )
@@ -59,29 +60,62 @@ func (s *source) findLastRemotePosition(end api.Position) (last api.Position) {
 //
 // It does not hold the mutex during the call, because the other node may ask this one about an earlier segment.
 func (v *View) copyRemoteLineage(found *source, recorded *recordedLineage, end api.Position) {
+	if segment, isRemote := v.locateRemoteLineage(found, recorded, end); isRemote {
+		if response, err := segment.sendRequest(segment.newLineageRequest()); err == nil {
+			recorded.takeResponse(response, segment.End.Position)
+		}
+	}
+}
+
+// locateRemoteLineage returns the segment with the last position up to end that recorded lacks and that is on other nodes.
+func (v *View) locateRemoteLineage(found *source, recorded *recordedLineage, end api.Position) (_ peerSegment, isRemote bool) {
 	position := found.findLastRemotePosition(end)
 	if position <= found.log.Checkpoint().Floor.Position || position <= recorded.readEnd() {
-		return
+		return peerSegment{}, false
 	}
 	index := v.state.findHistory(found.name)
 	if index < 0 {
-		return
+		return peerSegment{}, false
 	}
 	// A source that another node has pinned can be ahead of v, or be an archive here.
-	mirrored := &v.state.histories[index]
+	mirrored := v.state.histories[index]
 	if log, _ := v.machine.OpenHistory(mirrored); log != found.log || position > mirrored.Watermark.Position || position <= mirrored.Placement.Released().Position {
-		return
+		return peerSegment{}, false
 	}
-	segment := v.machine.locateSegment(mirrored, position)
-	response, err := segment.sendRequest(binary.AppendUvarint(segment.newRequest(requestLineage), uint64(segment.After.Position)))
+	return v.machine.locateSegment(mirrored, position), true
+}
+
+func (s peerSegment) newLineageRequest() []byte {
+	return binary.AppendUvarint(s.newRequest(requestLineage), uint64(s.After.Position))
+}
+
+// takeResponse extends r to position end with the response to requestLineage.
+func (r *recordedLineage) takeResponse(response []byte, end api.Position) {
 	var remote lineageResponse
-	if err != nil || json.Unmarshal(response, &remote) != nil {
+	if json.Unmarshal(response, &remote) != nil {
 		return
 	}
-	recorded.mutex.Lock()
-	defer recorded.mutex.Unlock()
-	if recorded.end < segment.End.Position {
-		recorded.lineage, recorded.isFiltered, recorded.end = remote.Lineage, recorded.isFiltered || remote.IsFiltered, segment.End.Position
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.end < end {
+		r.lineage, r.isFiltered, r.end = remote.Lineage, r.isFiltered || remote.IsFiltered, end
+	}
+}
+
+// copyRemoteLineages is copyRemoteLineage for prefixes, in one request for each node.
+func (v *View) copyRemoteLineages(cache *readCache, prefixes []logPrefix) {
+	calls, segments := make([]holderCall, len(prefixes)), make([]peerSegment, len(prefixes))
+	for index := range prefixes {
+		found := &prefixes[index].found
+		if segment, isRemote := v.locateRemoteLineage(found, cache.findLineage(found), min(prefixes[index].end, found.readable)); isRemote {
+			calls[index], segments[index] = holderCall{nodes: segment.Nodes, request: segment.newLineageRequest()}, segment
+		}
+	}
+	v.machine.callHolders(calls)
+	for index, call := range calls {
+		if call.isAnswered {
+			cache.findLineage(&prefixes[index].found).takeResponse(call.response, segments[index].End.Position)
+		}
 	}
 }
 
@@ -97,10 +131,15 @@ func (v *View) preloadLineages(prefixes []logPrefix) {
 	if err != nil {
 		return
 	}
-	missing := slices.DeleteFunc(prefixes, func(prefix logPrefix) bool {
+	isCached := func(prefix logPrefix) bool {
 		end := min(prefix.end, prefix.found.readable)
 		return end == 0 || prefix.found.name == v.machine.realm || cache.findLineage(&prefix.found).readEnd() >= end
-	})
+	}
+	missing := slices.DeleteFunc(prefixes, isCached)
+	if len(missing) > 1 && v.state.format >= format.V3 {
+		v.copyRemoteLineages(cache, missing)
+		missing = slices.DeleteFunc(missing, isCached)
+	}
 	v.machine.config.Resources.RunRemoteReads(len(missing), func(index int) {
 		_, _ = v.loadRecordedLineage(&missing[index].found, min(missing[index].end, missing[index].found.readable))
 	})

@@ -123,7 +123,7 @@ func (v *View) forwardStreamRead(request api.ReadStreamRequest, maxBytes int) (p
 		return page, false
 	}
 	// The answer for a resolved fork depends on more of v than the watermark.
-	history := &v.state.histories[historyIndex]
+	history := v.state.histories[historyIndex]
 	if !history.Placement.IsPlaced() || history.Number > 0 || history.IsArchive() {
 		return page, false
 	}
@@ -173,20 +173,4 @@ func (m *Machine) CopyIndexRun(origin string) (byteCount int, _ error) {
 		return 0, err
 	}
 	return len(run), log.ImportIndexRun(run)
-}
-
-// readRemoteChunks reads the first chunk of each input that is on other nodes, all at once.
-func (m *merger) readRemoteChunks() {
-	var remote []*mergeInput
-	for _, input := range m.inputs {
-		if !input.log.IsLocal(eventlog.Range{First: input.findNext(), Last: input.findNext()}) {
-			remote = append(remote, input)
-		}
-	}
-	m.view.machine.config.Resources.RunRemoteReads(len(remote), func(index int) {
-		// After an error, fillPage repeats the read if the page needs it.
-		if attempt := *remote[index]; m.readChunk(&attempt) == nil {
-			*remote[index] = attempt
-		}
-	})
 }

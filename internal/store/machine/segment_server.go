@@ -22,7 +22,13 @@ const (
 	requestConfirmation
 	// requestUplink is followed only by a request for Config.CallUplink.
 	requestUplink
+	// requestLossCheck is sent only by realms of format version 2, and asks whether they must keep their events.
 	requestLossCheck
+	// requestPermit is followed only by a PermitRequest in JSON.
+	requestPermit
+	// requestBatch is followed only by a list of requests about one log each. It needs format version 3, as does requestRange.
+	requestBatch
+	requestRange
 )
 
 const maxRunBytes = 32 << 20
@@ -39,13 +45,20 @@ func (m *Machine) ServeSegmentRequest(request []byte) ([]byte, error) {
 	if IsUplinkRequest(request) {
 		return m.callUplink(request[1:])
 	}
+	if bytes.HasPrefix(request, []byte{requestBatch}) {
+		return m.serveBatch(bincodec.NewReader(request[1:]))
+	}
+	return m.serveLogRequest(request)
+}
+
+func (m *Machine) serveLogRequest(request []byte) ([]byte, error) {
 	view, body := m.View(), bincodec.NewReader(request)
 	kind, logName, mark := body.Byte(), body.Text(), event.ReadMark(body)
 	historyIndex := view.state.findLogName(logName)
 	if historyIndex < 0 {
 		return nil, newUnknownRealmError(logName)
 	}
-	history := &view.state.histories[historyIndex]
+	history := view.state.histories[historyIndex]
 	log, err := m.openCopyWithMark(history, mark)
 	if err != nil {
 		return nil, err
@@ -59,6 +72,8 @@ func (m *Machine) ServeSegmentRequest(request []byte) ([]byte, error) {
 		err = m.serveConfirmation(history, eventlog.Range{First: api.Position(body.Uvarint()), Last: mark.Position})
 	case requestIndexQuery:
 		response, err = serveIndexQuery(log, body)
+	case requestRange:
+		response, err = serveRange(requested, body)
 	case requestLineage:
 		response, err = view.serveLineage(requested, body)
 	case requestStream:

@@ -17,15 +17,19 @@ import (
 
 // Checkpoint implements consensus.StateMachine.
 func (m *Machine) Checkpoint() (manifest []byte, sync func() error, err error) {
+	if m.uninstalled != nil {
+		return m.uninstalled.Encode(), m.SyncLocalLogs, nil
+	}
 	current, err := m.View().Manifest()
 	if err != nil {
 		return nil, nil, err
 	}
 	m.hasNewFloor.Store(false)
-	return current.Encode(), m.syncLogs, nil
+	return current.Encode(), m.SyncLocalLogs, nil
 }
 
-func (m *Machine) syncLogs() error {
+// SyncLocalLogs makes the own log and the merge log durable.
+func (m *Machine) SyncLocalLogs() error {
 	if _, err := m.own.Sync(); err != nil {
 		return err
 	}
@@ -35,29 +39,36 @@ func (m *Machine) syncLogs() error {
 
 // CheckpointRecorded implements consensus.StateMachine.
 func (m *Machine) CheckpointRecorded(encoded []byte) {
-	if manifest, err := DecodeManifest(encoded); err == nil {
+	if manifest, isReplaced, err := m.decodeOwnManifest(encoded); err == nil && !isReplaced && m.uninstalled == nil {
 		m.own.SetStable(manifest.OwnMark.Position)
 		m.setRecordedState(manifest.state)
 	}
 }
 
-// decodeOwnManifest is DecodeManifest for a manifest of this realm. No bytes stand for the empty state.
-func (m *Machine) decodeOwnManifest(encoded []byte) (Manifest, error) {
-	if len(encoded) == 0 {
-		return Manifest{Realm: m.realm, state: newEmptyState()}, nil
+// decodeOwnManifest is DecodeManifest and selectManifest for a manifest of this Raft group. No bytes stand for the empty state.
+func (m *Machine) decodeOwnManifest(encoded []byte) (manifest Manifest, isReplaced bool, err error) {
+	manifest = Manifest{Realm: m.realm, state: newEmptyState()}
+	if len(encoded) > 0 {
+		manifest, err = DecodeManifest(encoded)
 	}
-	manifest, err := DecodeManifest(encoded)
+	if err == nil {
+		manifest, isReplaced, err = m.selectManifest(manifest)
+	}
 	if err == nil && manifest.Realm != m.realm {
 		err = fmt.Errorf("%s belongs to realm %q, not to realm %q", m.config.Directory, manifest.Realm, m.realm)
 	}
-	return manifest, err
+	return manifest, isReplaced, err
 }
 
 // Restore implements consensus.StateMachine. It adds and removes no event.
 func (m *Machine) Restore(encoded []byte) error {
-	manifest, err := m.decodeOwnManifest(encoded)
+	manifest, isReplaced, err := m.decodeOwnManifest(encoded)
 	if err != nil {
 		return err
+	}
+	if isReplaced || manifest.state.role.start.id != "" {
+		m.uninstalled = &manifest
+		return nil
 	}
 	if len(encoded) > 0 && m.findLastAbsent() > manifest.Floor().Position {
 		m.abandonedManifest = encoded
@@ -109,7 +120,7 @@ func (m *Machine) replaceState(next state) {
 // the merge log lack; mirrors fill in afterwards. After an error it may be
 // called again, with this or a later manifest, and continues where it stopped.
 func (m *Machine) Install(ctx context.Context, encoded []byte) error {
-	manifest, err := m.decodeOwnManifest(encoded)
+	manifest, _, err := m.decodeOwnManifest(encoded)
 	if err != nil {
 		return err
 	}
@@ -136,24 +147,31 @@ func (m *Machine) Install(ctx context.Context, encoded []byte) error {
 	if err := m.installLog(ctx, MergeLogName, m.merge, m.View().state.mergeTip.End, manifest.MergeMark, restart); err != nil {
 		return err
 	}
-	if err := m.syncLogs(); err != nil {
+	installed, err := m.startHistory(manifest)
+	if err == nil {
+		err = m.SyncLocalLogs()
+	}
+	if err != nil {
 		return err
 	}
-	m.needsInstall = false
-	m.replaceState(manifest.state)
+	m.needsInstall, m.uninstalled = false, nil
+	m.replaceState(installed)
 	return nil
 }
 
 // InstallMirrors durably fetches the mirrors and archives of the manifest of a restore, which puts them on all nodes.
 // It must precede Install, so that a node whose own log reaches the manifest after a restart also holds them.
 func (m *Machine) InstallMirrors(ctx context.Context, encoded []byte) error {
-	manifest, err := m.decodeOwnManifest(encoded)
+	manifest, _, err := m.decodeOwnManifest(encoded)
 	if err != nil {
 		return err
 	}
 	m.endStaging()
+	if manifest.state.role.isRecoveredInPlace {
+		return nil
+	}
 	for index := range manifest.state.histories {
-		if err := m.installMirror(ctx, &manifest.state.histories[index]); err != nil {
+		if err := m.installMirror(ctx, manifest.state.histories[index]); err != nil {
 			return err
 		}
 	}

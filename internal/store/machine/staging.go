@@ -21,7 +21,10 @@ type Staging struct {
 	logs     []Log
 	// ownMark is the end of the own log, which ExtendOwnLog moves beyond that in manifest.
 	ownMark event.Mark
-	// extendedAfter has, by History.LogName, the restore point's end of each mirror that a salvage has extended.
+	// hasOwnEvents is false until a source has supplied the own log up to ownMark.
+	hasOwnEvents bool
+	isInPlace    bool
+	// extendedAfter has, by History.LogName, the restore point's end of each mirror that AddExtension has extended.
 	extendedAfter map[string]api.Position
 }
 
@@ -76,6 +79,12 @@ func (s *Staging) runStep(step func() error) error {
 		return api.Errorf(api.CodeFailedPrecondition, "realm %q is already founded", s.machine.realm)
 	}
 	return step()
+}
+
+// AddBackup stages the blocks of a backup with the merged order, whose manifest has started s.
+func (s *Staging) AddBackup(readBlocks func(AddBlockFunc) error) error {
+	s.hasOwnEvents = true
+	return readBlocks(s.AddBlock)
 }
 
 // AddBlock adds the next block of the log with the given index in Manifest.Marks, and verifies its chain hash.
@@ -207,6 +216,8 @@ func (s *Staging) buildManifest() (Manifest, error) {
 		manifest.OwnMark, err = own.MarkAt(last.Position)
 	}
 	manifest.state.ownEnd, manifest.state.commitTime, manifest.state.fullNodes = last.Position, last.Time, nil
+	manifest.state.supersession = nil
+	manifest.state.priorityMarks = manifest.state.priorityMarks.RemoveMarks() // No backup has their batches.
 	return manifest, err
 }
 

@@ -11,12 +11,12 @@ import (
 	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/log/checkpoint"
+	"github.com/kolvana/realmlog/internal/priority"
 	"github.com/kolvana/realmlog/internal/store/mergelog"
 )
 
 const (
 	maxRecentMarks   = 32
-	maxHistoryCount  = mergelog.MaxSources - 1
 	firstMirrorIndex = mergelog.OwnSource + 1
 )
 
@@ -67,8 +67,11 @@ type state struct {
 	mergeTip   mergelog.Tip
 	// deleted has the floor of the own log.
 	deleted checkpoint.Root
+	role    roleState
 	// histories[i] is source firstMirrorIndex+i of the merged order.
-	histories []History
+	histories []*History
+	// historyIndexes has, by Name, the indexes of the first len(historyIndexes) histories. It is nil in a Manifest.
+	historyIndexes map[string]int
 	// fullNodes names the nodes that have reported a nearly full disk.
 	fullNodes []string
 	// drainingNodes names the members that must give up their segments.
@@ -76,19 +79,12 @@ type state struct {
 	archive       archiveState
 	// deletionEpoch rises before a node deletes a copy, which voids the relocations that count on it.
 	deletionEpoch uint64
+	priorityMarks *priority.Marks
+	// supersession is nil unless the realm is fenced.
+	supersession *Supersession
 }
 
 func newEmptyState() state { return state{format: format.V1, commitTime: time.UnixMicro(0).UTC()} }
-
-// findHistory returns the index of the history that readers call name, or -1.
-func (s *state) findHistory(name string) int {
-	for index := range s.histories {
-		if s.histories[index].Name == name {
-			return index
-		}
-	}
-	return -1
-}
 
 // Manifest is the state of a Machine, with the marks that identify the content
 // of its own log and merge log. It is the payload of checkpoints and snapshots.
@@ -122,7 +118,7 @@ func (m Manifest) Marks() []event.Mark {
 // ListOrigins returns the mirrored realms that are not retired.
 func (m Manifest) ListOrigins() (origins []string) {
 	for index := range m.state.histories {
-		if history := &m.state.histories[index]; !history.IsArchive() && !slices.Contains(m.state.archive.retiredRealms, history.Realm) {
+		if history := m.state.histories[index]; !history.IsArchive() && !slices.Contains(m.state.archive.retiredRealms, history.Realm) {
 			origins = append(origins, history.Realm)
 		}
 	}
@@ -184,7 +180,7 @@ func readRealm(reader *bincodec.Reader) string {
 
 func readTime(reader *bincodec.Reader) time.Time { return time.UnixMicro(reader.Varint()).UTC() }
 
-func appendHistory(buffer []byte, history History) []byte {
+func appendHistory(buffer []byte, history *History) []byte {
 	buffer = bincodec.AppendBytes(bincodec.AppendBytes(buffer, history.Realm), history.Name)
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, history.Number), history.Generation)
 	buffer = event.AppendMark(event.AppendMark(buffer, history.Base), history.Watermark)
@@ -192,8 +188,8 @@ func appendHistory(buffer []byte, history History) []byte {
 	return bincodec.AppendList(buffer, history.Fences, appendFence)
 }
 
-func readHistory(reader *bincodec.Reader) History {
-	var history History
+func readHistory(reader *bincodec.Reader) *History {
+	history := new(History)
 	history.Realm, history.Name = readRealm(reader), readRealm(reader)
 	history.Number, history.Generation = reader.Uvarint(), reader.Uvarint()
 	history.Base, history.Watermark = event.ReadMark(reader), event.ReadMark(reader)

@@ -5,6 +5,7 @@ import (
 	"github.com/kolvana/realmlog/internal/base/bincodec"
 	"github.com/kolvana/realmlog/internal/log/checkpoint"
 	"github.com/kolvana/realmlog/internal/log/placement"
+	"github.com/kolvana/realmlog/internal/priority"
 )
 
 // appendFields appends the tagged fields that end a manifest from format.V2 on: one list for the state, and one for each history.
@@ -28,6 +29,10 @@ const (
 	tagDeletionEpoch
 	tagArchive
 	tagDeleted
+	tagArchiveIdentity
+	tagPriorityMarks
+	tagSupersession
+	tagRole
 )
 
 func (s *state) listFields() []bincodec.Field {
@@ -36,15 +41,27 @@ func (s *state) listFields() []bincodec.Field {
 		bincodec.NewNumberField(tagDeletionEpoch, s.deletionEpoch),
 		{Tag: tagArchive, Value: s.archive.encode()},
 		{Tag: tagDeleted, Value: s.deleted.Encode()},
+		{Tag: tagArchiveIdentity, Value: s.archive.encodeIdentity()},
+		{Tag: tagPriorityMarks, Value: s.priorityMarks.Encode()},
+		{Tag: tagSupersession, Value: s.supersession.encode()},
+		{Tag: tagRole, Value: s.role.encode()},
 	}
 }
 
 func (s *state) readField(tag bincodec.FieldTag, field *bincodec.Reader) {
 	switch tag {
+	case tagRole:
+		s.role = readRoleState(field)
 	case tagDeleted:
 		s.deleted = checkpoint.ReadRoot(field)
 	case tagArchive:
 		s.archive = readArchiveState(field)
+	case tagArchiveIdentity:
+		s.archive.readIdentity(field)
+	case tagPriorityMarks:
+		s.priorityMarks = priority.ReadMarks(field)
+	case tagSupersession:
+		s.supersession = readSupersession(field)
 	case tagDeletionEpoch:
 		s.deletionEpoch = field.Uvarint()
 	case tagDrainingNodes:
@@ -56,6 +73,8 @@ const (
 	tagSourceHistory bincodec.FieldTag = iota + 1
 	tagPlacement
 	tagMirrorDeleted
+	tagUnwatchedCount
+	tagPromotion
 )
 
 func (h *History) listFields() []bincodec.Field {
@@ -63,6 +82,8 @@ func (h *History) listFields() []bincodec.Field {
 		bincodec.NewNumberField(tagSourceHistory, h.SourceHistory),
 		{Tag: tagPlacement, Value: h.Placement.Encode()},
 		{Tag: tagMirrorDeleted, Value: h.Deleted.Encode()},
+		bincodec.NewNumberField(tagUnwatchedCount, h.unwatchedCount),
+		{Tag: tagPromotion, Value: h.Promotion.encode()},
 	}
 }
 
@@ -70,6 +91,10 @@ func (h *History) readField(tag bincodec.FieldTag, field *bincodec.Reader) {
 	switch tag {
 	case tagSourceHistory:
 		h.SourceHistory = api.HistoryID(field.Uvarint())
+	case tagUnwatchedCount:
+		h.unwatchedCount = api.Position(field.Uvarint())
+	case tagPromotion:
+		h.Promotion = readPromotion(field)
 	case tagMirrorDeleted:
 		h.Deleted = checkpoint.ReadRoot(field)
 	case tagPlacement:

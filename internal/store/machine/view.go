@@ -11,6 +11,7 @@ import (
 	"github.com/kolvana/realmlog/internal/base/bincodec"
 	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/log/indexedlog"
+	"github.com/kolvana/realmlog/internal/priority"
 	"github.com/kolvana/realmlog/internal/store/mergelog"
 )
 
@@ -30,6 +31,8 @@ type View struct {
 	machine     *Machine
 	state       state
 	mergeReader *mergelog.Reader
+	// hasDeletedEvents is true if any log has a floor.
+	hasDeletedEvents bool
 	// pinnedSource, if set, is a mirror as of the watermark of the peer for which this view reads.
 	pinnedSource *source
 	// usesRemoteMirrors is set by WithRemoteMirrors.
@@ -38,6 +41,8 @@ type View struct {
 	streamDeadline <-chan struct{}
 	// loadTimeout is set by WithLoadTimeout.
 	loadTimeout time.Duration
+	// priorityRules, unless it is nil, restricts replays to the priority streams.
+	priorityRules priority.Rules
 }
 
 // Position returns the end of the own log.
@@ -67,13 +72,13 @@ func (v *View) FullNodes() []string { return v.state.fullNodes }
 
 // Histories returns the mirrors and archives. Later views keep their order and
 // add new ones at the end. The result must not be modified.
-func (v *View) Histories() []History { return slices.Clip(v.state.histories) }
+func (v *View) Histories() []*History { return slices.Clip(v.state.histories) }
 
 // Origins returns the state of each mirrored realm.
 func (v *View) Origins() []Origin {
 	origins := make([]Origin, 0, len(v.state.histories))
 	for index := range v.state.histories {
-		if history := &v.state.histories[index]; !history.IsArchive() {
+		if history := v.state.histories[index]; !history.IsArchive() {
 			origins = append(origins, history.Origin)
 		}
 	}
@@ -92,7 +97,9 @@ func (v *View) Origin(realm string) (Origin, bool) {
 func (v *View) Manifest() (Manifest, error) {
 	ownMark, ownErr := v.machine.own.MarkAt(v.state.ownEnd)
 	mergeMark, mergeErr := v.machine.merge.MarkAt(v.state.mergeTip.End)
-	return Manifest{Realm: v.machine.realm, OwnMark: ownMark, MergeMark: mergeMark, state: v.state}, errors.Join(ownErr, mergeErr)
+	manifest := Manifest{Realm: v.machine.realm, OwnMark: ownMark, MergeMark: mergeMark, state: v.state}
+	manifest.state.historyIndexes = nil
+	return manifest, errors.Join(ownErr, mergeErr)
 }
 
 // ReadablePosition returns how much of realm, own or mirrored, this node can read without waiting.
@@ -115,9 +122,9 @@ func (v *View) Lineage(realm string) (_ Lineage, err error) {
 // this node lacks a committed event, or nil if there is none.
 func (v *View) CheckMirrorsCaughtUp() error {
 	for index := range v.state.histories {
-		found, err := v.openCaughtUpHistory(&v.state.histories[index])
+		found, err := v.openCaughtUpHistory(v.state.histories[index])
 		if err == nil {
-			err = v.machine.checkAssignedSegments(&v.state.histories[index])
+			err = v.machine.checkAssignedSegments(v.state.histories[index])
 		}
 		if err != nil {
 			return err
@@ -138,6 +145,8 @@ type source struct {
 	// log is nil for a declared origin without a history; committed is then 0.
 	log                       *indexedlog.Log
 	base, readable, committed api.Position
+	// unwatchedCount is Origin.unwatchedCount.
+	unwatchedCount api.Position
 }
 
 // resolveLimit returns the last position that a read may see.
@@ -164,7 +173,7 @@ func (v *View) openSource(name string) (source, error) {
 		return source{name: name, realm: name, log: v.machine.own, readable: v.state.ownEnd, committed: v.state.ownEnd}, nil
 	}
 	if index := v.state.findHistory(name); index >= 0 {
-		return v.openHistory(&v.state.histories[index])
+		return v.openHistory(v.state.histories[index])
 	}
 	if v.machine.IsDeclared(name) {
 		return source{name: name, realm: name}, nil
@@ -177,6 +186,7 @@ func (v *View) openHistory(history *History) (source, error) {
 	found := source{
 		name: history.Name, realm: history.Realm, number: history.Number, log: log,
 		base: history.Base.Position, readable: max(result.Readable, result.shown), committed: history.Watermark.Position,
+		unwatchedCount: history.unwatchedCount,
 	}
 	if v.usesRemoteMirrors && !result.CaughtUp {
 		found.readable = found.committed
@@ -205,14 +215,14 @@ func (v *View) findCurrentHistory(origin string) (*History, error) {
 	if index < 0 {
 		return &History{Origin: Origin{Realm: origin}, Name: origin}, api.ValidateRealm(origin)
 	}
-	return &v.state.histories[index], nil
+	return v.state.histories[index], nil
 }
 
 // openLastArchive returns the latest archive of origin, or the zero source if it
 // has none. It fails unless all of its archives are complete, and makes them durable.
 func (v *View) openLastArchive(origin string) (last source, err error) {
-	for index := range v.state.histories {
-		if history := &v.state.histories[index]; history.Realm == origin && history.IsArchive() {
+	for _, index := range v.listHistoryIndexes(origin) {
+		if history := v.state.histories[index]; history.Realm == origin && history.IsArchive() {
 			last, err = v.openCaughtUpHistory(history)
 			if err == nil {
 				_, err = last.log.Sync()

@@ -3,6 +3,7 @@ package mergelog
 import (
 	"fmt"
 	"math/bits"
+	"slices"
 	"sync/atomic"
 
 	"github.com/kolvana/realmlog/api"
@@ -18,6 +19,19 @@ type frame struct {
 	startCursor, endCursor api.Cursor
 	// spans has the spans of each Source in ascending order.
 	spans [][]Span
+	// sources has the Source of each span, in the merged order.
+	sources []uint16
+	// first and last are the positions of the records.
+	first, last api.Position
+	// isExtended is set by the one reader that may append to the memory of spans and sources.
+	isExtended atomic.Bool
+}
+
+func (f *frame) cloneForExtension() *frame {
+	return &frame{
+		start: f.start, end: f.end.clone(), startCursor: f.startCursor, endCursor: f.endCursor,
+		spans: slices.Clone(f.spans), sources: f.sources, first: f.first, last: f.last,
+	}
 }
 
 func (f *frame) addRecord(data []byte, startsFrame bool) error {
@@ -40,6 +54,7 @@ func (f *frame) addRecord(data []byte, startsFrame bool) error {
 		}
 		before := f.end.Of(run.Source)
 		f.spans[run.Source] = append(f.spans[run.Source], Span{First: before + 1, Last: before + run.Count, firstCursor: f.endCursor + 1})
+		f.sources = append(f.sources, uint16(run.Source))
 		f.end, f.endCursor = f.end.add(run), f.endCursor+api.Cursor(run.Count)
 	}
 	return nil
@@ -89,13 +104,27 @@ func (r *Reader) findFrame(t target, end api.Position) (*frame, error) {
 			return cached, nil
 		}
 	}
-	first, err := r.searchFrameStart(t, end)
+	// A reader at the head needs each new record of the last frame, whose earlier ones can have 100,000 runs.
+	for index := range r.frames {
+		cached := r.frames[index].Load()
+		if cached == nil || end <= cached.last || end >= cached.first+recordsPerFrame || !t.isAfter(cached.start) || cached.isExtended.Swap(true) {
+			continue
+		}
+		if extended := cached.cloneForExtension(); r.loadRecords(extended, end) == nil && extended.contains(t) {
+			r.frames[index].Store(extended)
+			return extended, nil
+		}
+	}
+	first, gapErr, err := r.searchFrameStart(t, end)
 	if err != nil {
 		return nil, err
 	}
-	loaded, err := r.loadFrame(first, min(end, first+recordsPerFrame-1))
-	if err != nil {
+	loaded := &frame{first: first, last: first - 1}
+	if err := r.loadRecords(loaded, min(end, first+recordsPerFrame-1)); err != nil {
 		return nil, err
+	}
+	if !loaded.contains(t) && gapErr != nil {
+		return nil, gapErr
 	}
 	if !loaded.contains(t) {
 		return nil, fmt.Errorf("%w: merge frame at record %d lacks event %d of source %d", bincodec.ErrMalformed, first, t.ordinal, t.source)
@@ -106,13 +135,14 @@ func (r *Reader) findFrame(t target, end api.Position) (*frame, error) {
 
 // searchFrameStart returns the first position of the last frame that starts
 // before t. It decides the frame number bit by bit, so the probed blocks stay
-// the same, and stay cached, while the log grows.
-func (r *Reader) searchFrameStart(t target, end api.Position) (api.Position, error) {
-	first := api.Position(1)
+// the same, and stay cached, while the log grows. If lost records may directly
+// follow that frame, gapErr is their error.
+func (r *Reader) searchFrameStart(t target, end api.Position) (first api.Position, gapErr, _ error) {
+	first = 1
 	// A search for a local frame must not read the deleted ones.
 	var lowerBound api.Position
 	if last, isAbsent := r.log.FindExtentEnd(1); isAbsent {
-		localStart := 1 + (last+recordsPerFrame-1)/recordsPerFrame*recordsPerFrame
+		localStart := findFrameAfter(last)
 		if isBefore, _ := r.startsBefore(localStart, t, end); isBefore {
 			lowerBound = localStart
 		}
@@ -124,14 +154,18 @@ func (r *Reader) searchFrameStart(t target, end api.Position) (api.Position, err
 			continue
 		}
 		isBefore, err := r.startsBefore(probe, t, end)
+		for last, isGap := findGapEnd(err); isGap; last, isGap = findGapEnd(err) {
+			gapErr = err
+			isBefore, err = r.startsBefore(findFrameAfter(last), t, end)
+		}
 		if err != nil {
-			return 0, err
+			return 0, nil, err
 		}
 		if isBefore {
 			first = probe
 		}
 	}
-	return first, nil
+	return first, gapErr, nil
 }
 
 // startsBefore reports whether there is a frame at position first, up to end, that starts before t.
@@ -139,27 +173,23 @@ func (r *Reader) startsBefore(first api.Position, t target, end api.Position) (b
 	if first > end {
 		return false, nil
 	}
-	block, err := r.log.ReadBlock(first, eventlog.AllColumns)
-	if err != nil {
-		return false, err
-	}
-	_, counts, err := openRecord(block.Event(int(first-block.First())).Data, true)
+	counts, err := r.readStartCounts(first)
 	return err == nil && t.isAfter(counts), err
 }
 
-func (r *Reader) loadFrame(first, last api.Position) (*frame, error) {
-	loaded := &frame{}
-	for position := first; position <= last; {
-		block, err := r.log.ReadBlock(position, eventlog.AllColumns)
+// loadRecords adds the records up to position last to loaded.
+func (r *Reader) loadRecords(loaded *frame, last api.Position) error {
+	for loaded.last < last {
+		block, err := r.log.ReadBlock(loaded.last+1, eventlog.AllColumns)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		for index := int(position - block.First()); index < block.Len() && position <= last; index++ {
-			if err := loaded.addRecord(block.Event(index).Data, position == first); err != nil {
-				return nil, fmt.Errorf("merge record %d: %w", position, err)
+		for loaded.last < min(last, block.Last()) {
+			loaded.last++
+			if err := loaded.addRecord(block.Event(int(loaded.last-block.First())).Data, loaded.last == loaded.first); err != nil {
+				return fmt.Errorf("merge record %d: %w", loaded.last, err)
 			}
-			position++
 		}
 	}
-	return loaded, nil
+	return nil
 }

@@ -70,6 +70,33 @@ func (o *Order) FindSpan(source Source, ordinal uint64) (Span, error) {
 	return spans[sort.Search(len(spans), func(index int) bool { return spans[index].Last >= ordinal })], nil
 }
 
+// VisitSpans calls visit with each span that ends after cursor, in the merged order, until it returns false.
+func (o *Order) VisitSpans(cursor api.Cursor, visit func(Source, Span) bool) error {
+	for cursor+1 < o.implicit.firstCursor {
+		found, err := o.findFrame(target{source: allSources, ordinal: uint64(cursor) + 1})
+		if err != nil {
+			return err
+		}
+		visitedCounts := make([]int, len(found.spans))
+		for _, source := range found.sources {
+			span := found.spans[source][visitedCounts[source]]
+			visitedCounts[source]++
+			// A cached frame can have records beyond the tip.
+			if span.firstCursor >= o.implicit.firstCursor {
+				break
+			}
+			if span.CursorOf(span.Last) > cursor && !visit(Source(source), span) {
+				return nil
+			}
+		}
+		cursor = min(found.endCursor, o.implicit.firstCursor-1)
+	}
+	if cursor < o.End() {
+		visit(OwnSource, o.implicit)
+	}
+	return nil
+}
+
 func (o *Order) findFrame(t target) (found *frame, err error) {
 	if !o.lastFrame.contains(t) {
 		o.lastFrame, err = o.reader.findFrame(t, o.tip.End)

@@ -31,7 +31,7 @@ const (
 )
 
 // MaxSources bounds the sources of one merged order.
-const MaxSources = 4096
+const MaxSources = 16384
 
 // Source numbers the logs that are merged, in order of first appearance.
 type Source int

@@ -2,6 +2,7 @@
 package mux
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"math"
@@ -11,7 +12,6 @@ import (
 	"time"
 
 	"github.com/libp2p/go-yamux/v5"
-	"golang.org/x/time/rate"
 )
 
 const (
@@ -21,9 +21,6 @@ const (
 	acceptBacklog = 2048
 	// writeTimeout only has to exceed the owner's own detection of a silent connection.
 	writeTimeout = 10 * time.Minute
-	// throttleBurstTime is the sending time that a bandwidth cap lets pass at once.
-	throttleBurstTime = 20 * time.Millisecond
-	minThrottleBurst  = 1024
 )
 
 // Options configures a Session.
@@ -32,8 +29,8 @@ type Options struct {
 	Dialed bool
 	// WindowBytes bounds the unread bytes of each stream; 0 selects 256 KiB.
 	WindowBytes uint32
-	// BytesPerSecond caps what this end sends; 0 is no cap.
-	BytesPerSecond float64
+	// SendLimit, unless nil, caps what this end sends.
+	SendLimit *SendLimit
 }
 
 // Kind tells the other end what a stream is for.
@@ -57,12 +54,8 @@ type Session struct {
 
 // NewSession takes ownership of conn.
 func NewSession(conn net.Conn, options Options) *Session {
-	metered := &meteredConn{Conn: conn}
+	metered := &meteredConn{Conn: conn, limit: cmp.Or(options.SendLimit, new(SendLimit))}
 	metered.ctx, metered.cancel = context.WithCancel(context.Background())
-	if options.BytesPerSecond > 0 {
-		burst := max(minThrottleBurst, int(min(options.BytesPerSecond*throttleBurstTime.Seconds(), 1<<30)))
-		metered.limiter = rate.NewLimiter(rate.Limit(options.BytesPerSecond), burst)
-	}
 	config := yamux.DefaultConfig()
 	config.AcceptBacklog, config.MaxIncomingStreams = acceptBacklog, MaxStreams
 	config.ConnectionWriteTimeout, config.LogOutput = writeTimeout, io.Discard
@@ -171,6 +164,16 @@ func (s *Session) Traffic() (sent, received uint64) {
 	return s.conn.sent.Load(), s.conn.received.Load()
 }
 
+// WaitForBandwidth counts byteCount bytes that another connection sends against Options.SendLimit.
+func (s *Session) WaitForBandwidth(ctx context.Context, byteCount int) error {
+	for limiter := s.conn.limit.limiter.Load(); limiter != nil && byteCount > 0; byteCount -= limiter.Burst() {
+		if err := limiter.WaitN(ctx, min(byteCount, limiter.Burst())); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // StreamCount returns the count of streams that this end has not closed.
 func (s *Session) StreamCount() int { return s.session.NumStreams() }
 
@@ -184,7 +187,7 @@ func (s *Session) Close() { _ = s.session.Close() }
 type meteredConn struct {
 	net.Conn
 	sent, received atomic.Uint64
-	limiter        *rate.Limiter
+	limit          *SendLimit
 	ctx            context.Context
 	cancel         context.CancelFunc
 }
@@ -196,11 +199,12 @@ func (c *meteredConn) Read(buffer []byte) (int, error) {
 }
 
 func (c *meteredConn) Write(data []byte) (int, error) {
-	if c.limiter == nil {
+	limiter := c.limit.limiter.Load()
+	if limiter == nil {
 		return c.writeCounted(data)
 	}
-	return writeChunks(data, c.limiter.Burst(), func(chunk []byte) (int, error) {
-		if err := c.limiter.WaitN(c.ctx, len(chunk)); err != nil {
+	return writeChunks(data, limiter.Burst(), func(chunk []byte) (int, error) {
+		if err := limiter.WaitN(c.ctx, len(chunk)); err != nil {
 			return 0, err
 		}
 		return c.writeCounted(chunk)

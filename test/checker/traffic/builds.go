@@ -46,8 +46,8 @@ func (s *Session) applyJobs(ctx context.Context, local *realm) error {
 	}
 	if local.Name == fleet.HQ {
 		// No want names this job. Its input permits a site with a filtered mirror to want the partitions of headquarters.
-		declaration := defineJob("declaration", "@"+fleet.HQ+"/"+s.manifest.Scope+"/{stage}/{number}")
-		declaration.Partition, declaration.Realms = declaration.Partition+"/{stage}", []string{"site-*"}
+		declaration := defineJob("declaration", "@"+fleet.HQ+"/"+s.manifest.Scope+"/{rollup,forecast,source,summary}/{minute}")
+		declaration.Partition, declaration.Realms = declaration.Partition+"/{minute}", []string{"site-*"}
 		jobs = append(jobs, declaration)
 	}
 	return fleet.Poll(ctx, func() error {
@@ -86,7 +86,12 @@ func (s *Session) sendBuildRequest(ctx context.Context, random *rand.Rand, local
 // choosePartition returns a partition whose number follows the clock, so that requests from all realms collide.
 func (s *Session) choosePartition(random *rand.Rand, owner *realm) string {
 	number := int(s.Elapsed().Seconds()*s.workload.BuildRequestsPerSecond/4) + random.IntN(3)
-	return fmt.Sprintf("%s/%s/%s/%d", owner.Name, s.manifest.Scope, ChooseItem(random, "rollup", "forecast"), number)
+	return fmt.Sprintf("%s/%s/%s/%s", owner.Name, s.manifest.Scope, ChooseItem(random, "rollup", "forecast"), formatPartitionNumber(number))
+}
+
+// formatPartitionNumber returns a compact minute with the last digit of number. The declared input of a site grants only times.
+func formatPartitionNumber(number int) string {
+	return time.Date(2027, time.January, 1, 0, number, 0, 0, time.UTC).Format("200601021504")
 }
 
 func (s *Session) chooseRecentWantID(random *rand.Rand, origin *realm) string {

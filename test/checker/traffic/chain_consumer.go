@@ -19,6 +19,8 @@ type consumerState struct {
 	// confirmedHistory is the one that a refusal has asked for since the last start.
 	confirmedHistory api.HistoryID
 	acknowledged     map[savedCursor]checker.ReceivedEvent
+	// processed is the token of a group member.
+	processed api.Token
 }
 
 // savedCursor has the public fields of a consumer's save.

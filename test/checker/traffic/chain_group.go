@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
@@ -13,7 +12,8 @@ import (
 	"github.com/kolvana/realmlog/test/checker"
 )
 
-// followGroup is the only member of a consumer group. It reacts to a refusal as its message says: it confirms a restore, or resets the group.
+// followGroup is the only member of a consumer group. It discards its events only if its own token is refused, so that
+// token must show every loss. After any other refusal it resets the group.
 func (r *chainReader) followGroup(ctx context.Context, shardBy api.ShardKey) error {
 	name := fmt.Sprint("reader-", r.index)
 	err := r.runGroupMember(ctx, name, shardBy)
@@ -21,13 +21,12 @@ func (r *chainReader) followGroup(ctx context.Context, shardBy api.ShardKey) err
 	if !isAPIError || refusal.Code != api.CodeFailedPrecondition {
 		return err
 	}
-	if strings.Contains(refusal.Message, "in which this member joined") {
-		return nil // The next member has no state, and must be refused too.
+	if refusal.RewoundToken != "" {
+		r.recordStep(checker.ReaderStep{Error: refusal, KeptCount: new(0)})
+		r.consumer.processed = refusal.RewoundToken
+		return nil
 	}
-	r.recordStep(checker.ReaderStep{Error: refusal, KeptCount: new(0)})
-	if match := confirmationPattern.FindStringSubmatch(refusal.Message); match != nil {
-		return r.consumer.confirmedHistory.UnmarshalText([]byte(match[1]))
-	}
+	r.recordStep(checker.ReaderStep{Error: refusal})
 	// A further restore may have lost the group.
 	if err := ResetGroupToSaved(ctx, r.local.client, name); api.CodeOf(err) != api.CodeNotFound {
 		return err
@@ -51,18 +50,18 @@ func (r *chainReader) runGroupMember(ctx context.Context, name string, shardBy a
 	request := r.buildRequest()
 	member, err := client.JoinGroup(ctx, r.local.client, name, client.GroupOptions{
 		GroupSettings: api.GroupSettings{Types: request.Filter.Types, ShardBy: shardBy, ShardCount: 8, LeaseTimeout: api.Duration(2 * time.Second)},
-		History:       r.consumer.confirmedHistory, Wait: true, Limit: request.Limit,
+		Progress:      api.Progress{Processed: r.consumer.processed, HasNoResults: r.consumer.processed == ""}, Wait: true, Limit: request.Limit,
 	})
 	if err != nil {
 		return err
 	}
 	defer member.Close()
-	r.consumer.confirmedHistory = 0
 	for page, err := range member.ReadPages(ctx) {
 		if err != nil {
 			return err
 		}
 		r.recordEvents(page.Events)
+		r.consumer.processed = page.Processed()
 		member.Acknowledge(page.Events[len(page.Events)-1])
 	}
 	return nil

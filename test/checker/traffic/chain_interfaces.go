@@ -62,7 +62,9 @@ func (r *chainReader) followPosition(ctx context.Context, start resumePoint) err
 }
 
 func (r *chainReader) followHTTPToken(ctx context.Context, start resumePoint) error {
-	node, query := ChooseItem(r.random, r.local.nodeHTTPAPIs...), buildReplayQuery(r.buildRequest())
+	node, _, release := r.local.acquireNode(r.random)
+	defer release()
+	query := buildReplayQuery(r.buildRequest())
 	query.Set("wait", "true")
 	for token := start.token; ; {
 		query.Set("token", string(token))
@@ -76,7 +78,9 @@ func (r *chainReader) followHTTPToken(ctx context.Context, start resumePoint) er
 }
 
 func (r *chainReader) followEventSource(ctx context.Context, start resumePoint) error {
-	err := ChooseItem(r.random, r.local.nodeHTTPAPIs...).receiveServerSentEvents(ctx, r.buildRequest(), start.lastEventID, func(id string, event api.Event) bool {
+	node, _, release := r.local.acquireNode(r.random)
+	defer release()
+	err := node.receiveServerSentEvents(ctx, r.buildRequest(), start.lastEventID, func(id string, event api.Event) bool {
 		r.receive(resumePoint{lastEventID: id}, event)
 		return true
 	})
@@ -87,12 +91,16 @@ func (r *chainReader) followEventSource(ctx context.Context, start resumePoint) 
 func (r *chainReader) followCommand(ctx context.Context, start resumePoint) error {
 	request := r.buildRequest()
 	request.After, request.Limit = api.Cursor(start.number), 0
-	command := newCommandEndpoint(r.session.chains.Executable, ChooseItem(r.random, r.local.grpcAddresses...), r.session.admin)
+	_, address, release := r.local.acquireNode(r.random)
+	defer release()
+	command := newCommandEndpoint(r.session.chains.Executable, address, r.session.admin)
 	return receiveEvents(ctx, command.SubscribeEvents(ctx, request), func(event api.Event) { r.receive(resumePoint{number: uint64(event.Cursor)}, event) })
 }
 
 func (r *chainReader) followKurrentPosition(ctx context.Context, start resumePoint) error {
-	node := kurrentStore{realm: r.Realm, connectionString: "kurrentdb://" + ChooseItem(r.random, r.local.grpcAddresses...) + "?tls=false&maxDiscoverAttempts=1"}
+	_, address, release := r.local.acquireNode(r.random)
+	defer release()
+	node := kurrentStore{realm: r.Realm, connectionString: "kurrentdb://" + address + "?tls=false&maxDiscoverAttempts=1"}
 	return node.subscribeToAll(ctx, api.Cursor(start.number), func(record *kurrentdb.RecordedEvent) bool {
 		if record.EventType == checker.ChainEventType {
 			r.receive(resumePoint{number: record.Position.Commit}, node.convertEvent(record))

@@ -29,6 +29,12 @@ func (s *Session) CompleteHistory(ctx context.Context, settleTimeout time.Durati
 	s.manifest.LoadEnd, s.manifest.LacksFinalState = s.Elapsed(), true
 	s.cancelLoops()
 	s.loops.Wait()
+	if s.hostStalls != nil {
+		if err := s.hostStalls.Stop(); err != nil {
+			return fmt.Errorf("measure the stalls of the host: %w", err)
+		}
+		s.manifest.HostStalls = s.hostStalls.ListStalls()
+	}
 	if s.hasChains() {
 		return s.completeChainHistory(ctx, settleTimeout)
 	}

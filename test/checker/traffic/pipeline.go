@@ -28,7 +28,7 @@ type pipelineStage struct {
 	name  string
 }
 
-func (p pipelineStage) formatPartition(number any) string {
+func (p pipelineStage) formatPartition(number string) string {
 	return fmt.Sprint(p.owner.Name, "/", p.name, "/", number)
 }
 
@@ -53,7 +53,7 @@ func (s *Session) sendPipelineRequest(ctx context.Context, random *rand.Rand, lo
 	ctx, cancel := context.WithTimeout(ctx, chainCallTimeout)
 	defer cancel()
 	stage := ChooseItem(random, s.listPipelineStages()...)
-	partition := stage.formatPartition(findFirstActivePipeline(s.Elapsed()) + random.IntN(activePipelineCount))
+	partition := stage.formatPartition(formatPartitionNumber(findFirstActivePipeline(s.Elapsed()) + random.IntN(activePipelineCount)))
 	switch {
 	case stage.owner != local && !slices.Contains(stage.owner.origins, local):
 	case random.IntN(4) == 0:
@@ -89,10 +89,10 @@ func (s *Session) recordCopiedOutputs(ctx context.Context, timeout time.Duration
 func (s *Session) buildPipelines(ctx context.Context) ([]checker.CopiedOutput, error) {
 	var names []string
 	for number := range findFirstActivePipeline(s.manifest.LoadEnd) + activePipelineCount {
-		names = append(names, fmt.Sprint(number))
+		names = append(names, formatPartitionNumber(number))
 	}
 	for index := range s.chains.separatePipelineCount.Load() {
-		names = append(names, fmt.Sprint(separatePipelinePrefix, index+1))
+		names = append(names, formatSeparatePipeline(index+1))
 	}
 	outputs := make([][]checker.CopiedOutput, len(names))
 	var builds errgroup.Group
@@ -107,11 +107,12 @@ func (s *Session) buildPipelines(ctx context.Context) ([]checker.CopiedOutput, e
 	return slices.Concat(outputs...), err
 }
 
-const separatePipelinePrefix = "separate-"
+// formatSeparatePipeline returns a name that precedes those of the active pipelines.
+func formatSeparatePipeline(count int64) string { return formatPartitionNumber(-int(count)) }
 
 // BuildSeparatePipeline builds one more partition of each stage, which gets no other request before the end of the run.
 func (s *Session) BuildSeparatePipeline(ctx context.Context) error {
-	name := fmt.Sprint(separatePipelinePrefix, s.chains.separatePipelineCount.Add(1))
+	name := formatSeparatePipeline(s.chains.separatePipelineCount.Add(1))
 	return fleet.Poll(ctx, func() error {
 		_, err := s.buildPipeline(ctx, name)
 		return err

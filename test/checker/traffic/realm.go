@@ -2,6 +2,7 @@ package traffic
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"math/rand/v2"
@@ -52,20 +53,28 @@ func withRandomTimeout(ctx context.Context, random *rand.Rand) (context.Context,
 	return context.WithTimeout(ctx, ChooseItem(random, time.Second, 4*time.Second, 2*client.DefaultRetryTimeout))
 }
 
-// realm has the clients of one realm and the state of the load on it.
-type realm struct {
-	checker.Realm
-	workload Workload
-	// client discovers nodes and retries. nodeClients, parallel to Nodes, retry on one node.
-	client      *client.Client
-	nodeClients []*client.Client
-	// separateClients are those of Workload.SeparateClients.
-	separateClients []*client.Client
-	// nodeHTTPAPIs and grpcAddresses are parallel to Nodes.
+// dataCentre has the clients of single nodes.
+type dataCentre struct {
+	// nodeClients retry on one node. They, nodeHTTPAPIs and grpcAddresses are parallel to the initial Realm.Nodes.
+	nodeClients   []*client.Client
 	grpcAddresses []string
 	nodeHTTPAPIs  []httpStore
 	// singleAttemptEndpoints has the gRPC and HTTP API of each node.
 	singleAttemptEndpoints []endpoint
+}
+
+// realm has the clients of one realm and the state of the load on it.
+type realm struct {
+	checker.Realm
+	workload Workload
+	// client discovers nodes and retries.
+	client *client.Client
+	// separateClients are those of Workload.SeparateClients.
+	separateClients []*client.Client
+	// Session.SwitchDataCentres exchanges dataCentre and standby, under switchGate and chainLoad.writeGate.
+	dataCentre
+	standby    dataCentre
+	switchGate sync.RWMutex
 	// extendedEndpoints has each interface of each node for each user.
 	extendedEndpoints []endpoint
 	// arrowEndpoints has each content encoding of each node for each user.
@@ -113,18 +122,23 @@ func (s *Session) connectRealms(ctx context.Context, httpAddresses []string) err
 			}
 		}
 	}
-	return s.waitForReplication(ctx)
+	return errors.Join(s.connectStandby(ctx), s.waitForReplication(ctx))
 }
 
-func (s *Session) connectNode(ctx context.Context, httpAddress string) error {
-	var status api.Status
+func (s *Session) fetchReadyStatus(ctx context.Context, httpAddress string) (status api.Status, _ error) {
 	httpAPI := newHTTPStore(httpAddress, s.credentials)
+	defer httpAPI.Close()
 	err := fleet.Poll(ctx, func() (err error) {
 		if status, err = httpAPI.fetchStatus(ctx); err != nil {
 			return err
 		}
 		return fleet.CheckReady(status)
 	})
+	return status, err
+}
+
+func (s *Session) connectNode(ctx context.Context, httpAddress string) error {
+	status, err := s.fetchReadyStatus(ctx, httpAddress)
 	if err != nil {
 		return err
 	}
@@ -132,31 +146,41 @@ func (s *Session) connectNode(ctx context.Context, httpAddress string) error {
 	if err != nil {
 		return err
 	}
-	local.Nodes, local.nodeHTTPAPIs = append(local.Nodes, status.Node), append(local.nodeHTTPAPIs, httpAPI)
-	for _, member := range status.Members {
-		if member.Name == status.Node {
-			local.grpcAddresses = append(local.grpcAddresses, member.GRPCAddress)
-		}
-	}
+	local.Nodes = append(local.Nodes, status.Node)
 	for _, mirror := range status.Mirrors {
 		if !slices.Contains(local.Mirrors, mirror.Realm) {
 			local.Mirrors = append(local.Mirrors, mirror.Realm)
 		}
 	}
-	config := client.Config{Endpoints: []string{httpAddress}, DisableDiscovery: true, RetryTimeout: time.Minute}
+	if err := s.addNodeClients(&local.dataCentre, local.Name, httpAddress, status); err != nil {
+		return err
+	}
+	return s.connectExtendedEndpoints(local, status)
+}
+
+// addNodeClients adds to target the clients that use the node of status while it serves realmName.
+func (s *Session) addNodeClients(target *dataCentre, realmName, httpAddress string, status api.Status) error {
+	httpAPI := newHTTPStore(httpAddress, s.credentials)
+	target.nodeHTTPAPIs = append(target.nodeHTTPAPIs, httpAPI)
+	for _, member := range status.Members {
+		if member.Name == status.Node {
+			target.grpcAddresses = append(target.grpcAddresses, member.GRPCAddress)
+		}
+	}
+	config := client.Config{Realm: realmName, Endpoints: []string{httpAddress}, DisableDiscovery: true, RetryTimeout: time.Minute}
 	retrying, err := s.credentials.NewClient(config)
 	if err != nil {
 		return err
 	}
-	local.nodeClients = append(local.nodeClients, retrying)
+	target.nodeClients = append(target.nodeClients, retrying)
 	config.RetryTimeout = -1
 	singleAttempt, err := s.credentials.NewClient(config)
 	if err != nil {
 		return err
 	}
-	local.singleAttemptEndpoints = append(local.singleAttemptEndpoints,
+	target.singleAttemptEndpoints = append(target.singleAttemptEndpoints,
 		endpoint{store: grpcStore{singleAttempt}, name: "grpc " + status.Node}, endpoint{store: httpAPI, name: "http " + status.Node})
-	return s.connectExtendedEndpoints(local, status)
+	return nil
 }
 
 func (s *Session) findOrAddRealm(status api.Status) (local *realm, err error) {
@@ -171,6 +195,9 @@ func (s *Session) findOrAddRealm(status api.Status) (local *realm, err error) {
 	for _, member := range status.Members {
 		config.Endpoints = append(config.Endpoints, member.GRPCAddress)
 	}
+	if status.Failover != nil {
+		config.Realm, config.Endpoints = status.Realm, append(config.Endpoints, s.standbyHTTPAddresses...)
+	}
 	local = &realm{Realm: checker.Realm{Name: status.Realm}, groups: groupPool{prefix: status.Realm + "/" + s.manifest.Scope + "/"}}
 	if local.client, err = s.credentials.NewClient(config); err != nil {
 		return nil, err
@@ -181,10 +208,10 @@ func (s *Session) findOrAddRealm(status api.Status) (local *realm, err error) {
 
 func (s *Session) closeClients() {
 	for _, local := range s.realms {
-		for _, opened := range append(slices.Concat(local.nodeClients, local.separateClients), local.client) {
+		for _, opened := range append(slices.Concat(local.nodeClients, local.standby.nodeClients, local.separateClients), local.client) {
 			_ = opened.Close()
 		}
-		for _, opened := range slices.Concat(local.singleAttemptEndpoints, local.extendedEndpoints, local.arrowEndpoints) {
+		for _, opened := range slices.Concat(local.singleAttemptEndpoints, local.standby.singleAttemptEndpoints, local.extendedEndpoints, local.arrowEndpoints) {
 			_ = opened.Close()
 		}
 	}

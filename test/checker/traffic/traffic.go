@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"strconv"
 	"sync"
@@ -19,6 +20,7 @@ import (
 	"github.com/kolvana/realmlog/internal/auth/login"
 	"github.com/kolvana/realmlog/internal/fleet"
 	"github.com/kolvana/realmlog/test/checker"
+	"github.com/kolvana/realmlog/test/hoststall"
 )
 
 const (
@@ -35,11 +37,17 @@ type Config struct {
 	Workload
 	// HTTPAddresses has the HOST:PORT of every node, of one or more realms.
 	HTTPAddresses []string
+	// StandbyHTTPAddresses has those of the standby of headquarters, for Session.SwitchDataCentres. It requires Chains.
+	StandbyHTTPAddresses []string
+	// KafkaAddresses has, by realm, the brokers from which a consumer reads. Only whole mirrors are checked, and TLS must be off.
+	KafkaAddresses map[string][]string
 	// Links is the topology, if the caller records link faults.
 	Links []checker.Link
 	// Exports, HasRetention and HasAllFaults are as in checker.Manifest.
 	Exports                    map[string][]string
 	HasRetention, HasAllFaults bool
+	// PriorityPrefixes is as in checker.Manifest.
+	PriorityPrefixes map[string][]string
 	// Directory receives the history.
 	Directory string
 	// Scope is the path element after the realm in all names. Empty selects a new one.
@@ -74,7 +82,10 @@ type Session struct {
 	manifestMutex sync.Mutex
 	manifest      checker.Manifest
 
-	groupCoverage groupCoverage
+	standbyHTTPAddresses []string
+	groupCoverage        groupCoverage
+	// hostStalls is nil without Config.HasAllFaults.
+	hostStalls *hoststall.Monitor
 }
 
 func newSession(config Config) (s *Session, err error) {
@@ -82,7 +93,7 @@ func newSession(config Config) (s *Session, err error) {
 		workload: config.Workload, extended: config.Extended, admin: config.Admin, realmsByName: map[string]*realm{},
 		hqForwards: rate.NewLimiter(cmp.Or(rate.Limit(config.HQForwardsPerSecond), rate.Inf), 1), reportProgress: config.ReportProgress,
 	}
-	s.chains.ChainWorkload = config.Chains
+	s.chains.ChainWorkload, s.standbyHTTPAddresses = config.Chains, config.StandbyHTTPAddresses
 	if s.reportProgress == nil {
 		s.reportProgress = func(string) {}
 	}
@@ -101,7 +112,7 @@ func Start(ctx context.Context, config Config) (*Session, error) {
 	}
 	s.manifest = checker.Manifest{
 		Scope: cmp.Or(config.Scope, "check-"+strconv.FormatInt(time.Now().UnixMicro(), 36)), Links: config.Links, Exports: config.Exports, HasRetention: config.HasRetention,
-		HTTPAddresses: config.HTTPAddresses, GrantedPrefixes: config.Extended.GrantedPrefixes, HasAllFaults: config.HasAllFaults,
+		HTTPAddresses: config.HTTPAddresses, GrantedPrefixes: config.Extended.GrantedPrefixes, HasAllFaults: config.HasAllFaults, PriorityPrefixes: config.PriorityPrefixes,
 	}
 	if s.history, err = checker.NewWriter(config.Directory); err != nil {
 		return nil, err
@@ -125,7 +136,17 @@ func Start(ctx context.Context, config Config) (*Session, error) {
 		return s, nil
 	}
 	if config.HasAllFaults {
+		if s.hostStalls, err = hoststall.Start(config.Directory, s.manifest.Start); err != nil {
+			s.cancelLoops()
+			s.closeClients()
+			return nil, err
+		}
 		s.loops.Go(func() { s.recordCPUShortages(ctx) })
+	}
+	if err := s.startKafkaConsumers(ctx, config.KafkaAddresses); err != nil {
+		s.cancelLoops()
+		s.closeClients()
+		return nil, err
 	}
 	for _, local := range s.realms {
 		s.startOpenLoop(ctx, DeriveRandom(seeds), local, local.workload.OperationsPerSecond, s.sendStoreRequest)
@@ -182,6 +203,14 @@ func (s *Session) visitRealms(ctx context.Context, visit func(context.Context, *
 // Elapsed returns the current time of the history.
 func (s *Session) Elapsed() time.Duration { return time.Since(s.manifest.Start) }
 
+// SumHostStalls returns how long the host has stalled since the given time of the history.
+func (s *Session) SumHostStalls(since time.Duration) time.Duration {
+	if s.hostStalls == nil {
+		return 0
+	}
+	return s.hostStalls.ListStalls().SumBetween(since, s.Elapsed())
+}
+
 // RecordFault adds a fault that has ended to the history.
 func (s *Session) RecordFault(fault checker.Fault) {
 	s.manifestMutex.Lock()
@@ -191,12 +220,23 @@ func (s *Session) RecordFault(fault checker.Fault) {
 
 // WaitForAcknowledgement returns once the named realm has acknowledged new events that were sent after the call.
 func (s *Session) WaitForAcknowledgement(ctx context.Context, realmName string) error {
+	return s.WaitForAcknowledgementWithin(ctx, realmName, math.MaxInt64)
+}
+
+// WaitForAcknowledgementWithin is WaitForAcknowledgement with a timeout toward which the stalls of the host do not count.
+func (s *Session) WaitForAcknowledgementWithin(ctx context.Context, realmName string, timeout time.Duration) error {
 	start := s.Elapsed()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	return fleet.Poll(ctx, func() error {
-		if time.Duration(s.realmsByName[realmName].acknowledgedCallTime.Load()) < start {
-			return fmt.Errorf("realm %s has acknowledged no append for %v", realmName, s.Elapsed()-start)
+		if time.Duration(s.realmsByName[realmName].acknowledgedCallTime.Load()) >= start {
+			return nil
 		}
-		return nil
+		elapsed, stalled := s.Elapsed()-start, s.SumHostStalls(start)
+		if elapsed-stalled > timeout {
+			cancel()
+		}
+		return fmt.Errorf("realm %s has acknowledged no append for %v, of which the host stalled for %v", realmName, elapsed, stalled)
 	})
 }
 

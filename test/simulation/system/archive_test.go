@@ -57,6 +57,7 @@ func (s *server) startArchiver() {
 	}
 	var writer *archive.Writer
 	mount := &mountPoint{Store: s.realm.objects}
+	tail := &archive.TailWriter{Reader: s.realm.newArchiveReaderOf(mount), Realm: s.realm.name}
 	upload := func(view *machine.View) {
 		history, err := view.ReadOwnHistory()
 		if err != nil {
@@ -74,6 +75,9 @@ func (s *server) startArchiver() {
 		}
 		var command []byte
 		_ = s.reserve.ReadWithFallback(view, func(view *machine.View) (err error) {
+			tail.History = history
+			_ = view.UploadTail(context.Background(), tail)
+			s.repairArchive(view, writer)
 			command, err = view.UploadToArchive(context.Background(), writer, s.Now())
 			return err
 		})
@@ -131,7 +135,7 @@ func (s *server) scheduleUnmount(mount *mountPoint) (remount func()) {
 }
 
 func (s *server) deleteArchived() {
-	if !s.node.Status().Confirmed {
+	if !s.node.Status().Confirmed || s.realm.keepsArchived {
 		return
 	}
 	if release, found := s.View().PlanRelease(context.Background(), machine.ReleaseRequest{NeedsSpace: true, Failures: map[string]error{}}); found {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"path"
 	"strings"
 	"time"
 
@@ -16,6 +17,9 @@ import (
 const (
 	workerCount    = 2
 	partitionCount = 6
+	// firstPartition is a compact day, because the declared input of a site grants only times.
+	firstPartition = 20270101
+	sourcePrefix   = "reading/"
 )
 
 // builds has the users and workers of a realm, and checks the promises about runs on its history.
@@ -52,18 +56,24 @@ func (b *builds) defineJobs() {
 		reported = b.realms[len(b.realms)-1]
 	}
 	for _, job := range []api.Job{
-		{Name: "rollup", Partition: "rollup/{n}"},
-		{Name: "summary", Partition: "summary/{n}", Inputs: []string{"rollup/{n}", "rollup/0"}},
+		{Name: "rollup", Partition: "rollup/{n}", Sources: []api.JobSource{{StreamPrefix: sourcePrefix + "{n}/"}}, RebuildDelay: api.Duration(time.Second)},
+		{Name: "summary", Partition: "summary/{n}", Inputs: []string{"rollup/{n}", "rollup/20270101"}},
 		{Name: "forecast", Partition: "forecast/{n}", Inputs: []string{"summary/{n}", "@" + b.realms[0].name + "/rollup/{n}"}},
-		{Name: "report", Partition: "report/{n}", Inputs: []string{"@" + reported.name + "/forecast/{n}"}},
+		{
+			Name: "report", Partition: "report/{n}", Inputs: []string{"@" + reported.name + "/forecast/{n}"},
+			OptionalInputs: []string{"@" + reported.name + "/rollup/20270102", "summary/20270103"}, OptionalAfter: api.Duration(2 * time.Second),
+		},
 	} {
 		job.Command = []string{"true"}
-		batch.Add(model.KindJob.Stream(b.realm.name, job.Name), api.NoStream, model.TypeJobDefined, job)
+		if b.keepsPreviousFormat {
+			job.Sources, job.RebuildDelay, job.OptionalInputs, job.OptionalAfter = nil, 0, nil, 0
+		}
+		batch.Add(model.KindJob.Stream(b.realm.name, job.Name), api.NoStream, model.TypeJobDefinedV2, job)
 	}
 	if len(b.realm.filteredRealms) > 0 {
 		// The sites do not import this job. It permits their requests for its inputs.
 		batch.Add(model.KindJob.Stream(b.realm.name, "published"), api.NoStream, model.TypeJobDefined, api.Job{
-			Name: "published", Partition: "published/{n}", Command: []string{"true"}, Realms: []string{"east", "west"}, Inputs: []string{"@hq/{rollup,forecast}/{n}"},
+			Name: "published", Partition: "published/{day}", Command: []string{"true"}, Realms: []string{"east", "west"}, Inputs: []string{"@hq/{rollup,forecast}/{day}"},
 		})
 		batch.Add(model.CatalogStream(b.realm.name), api.NoStream, model.TypeCatalogPublished, model.CatalogPublished{Jobs: map[string]api.Version{"published": 0}})
 	}
@@ -82,17 +92,19 @@ func (b *builds) registerWorker(name string) {
 	b.realm.retryAppend(batch.Appends(), func(error) {})
 }
 
-// sendRequest wants, taints or cancels something in this realm or a linked one, or injects a fault into a worker.
+// sendRequest wants, taints or cancels something in this realm or a linked one, appends a late event, or injects a fault into a worker.
 func (b *builds) sendRequest() {
 	owner, batch := simulation.DrawItem(b.Scheduler, b.realms...), b.newBatch()
 	if !b.realm.isLinkedTo(owner) || b.DrawBool(0.5) {
 		owner = b.realm
 	}
-	name := fmt.Sprintf("%s/%s/%d", owner.name, simulation.DrawItem(b.Scheduler, "rollup", "summary", "forecast", "report"), b.Random.IntN(partitionCount))
+	name := fmt.Sprintf("%s/%s/%d", owner.name, simulation.DrawItem(b.Scheduler, "rollup", "summary", "forecast", "report"), firstPartition+b.Random.IntN(partitionCount))
 	switch {
 	case b.DrawBool(0.15):
 		b.injectWorkerFault(formatWorkerName(b.Random.IntN(workerCount)))
 		return
+	case b.DrawBool(0.2):
+		batch.Add(fmt.Sprint(b.realm.name, "/", sourcePrefix, firstPartition+b.Random.IntN(partitionCount), "/1"), api.AnyVersion, "Reading", model.Empty{})
 	case b.DrawBool(0.2):
 		batch.CreateTaint(b.generateID(), model.TaintCreated{Partition: name, NoRebuild: b.DrawBool(0.3)})
 	case len(b.state.Wants) > 0 && b.DrawBool(0.15):
@@ -119,11 +131,16 @@ func (b *builds) injectWorkerFault(name string) {
 }
 
 func (b *builds) isIdle() bool {
-	return len(b.state.Wants)+len(b.state.Runs)+len(b.state.RevokedRuns)+len(b.state.Taints)+len(b.state.OutgoingTaints) == 0 && b.hasCurrentLineage()
+	return len(b.state.Wants)+len(b.state.Runs)+len(b.state.RevokedRuns)+len(b.state.Taints)+len(b.state.OutgoingTaints) == 0 &&
+		(len(b.state.Stale) == 0 || b.keepsPreviousFormat) && b.hasCurrentLineage()
 }
 
 func (b *builds) observeAppend(events []api.Event) {
 	for _, committed := range events {
+		if number, isSource := strings.CutPrefix(committed.Stream, b.realm.name+"/"+sourcePrefix); isSource && !b.keepsPreviousFormat {
+			name := b.realm.name + "/rollup/" + path.Dir(number)
+			b.lineage.sourcePositions[name] = append(b.lineage.sourcePositions[name], committed.Position)
+		}
 		if !strings.HasPrefix(committed.Stream, model.StreamPrefix(b.realm.name)) {
 			continue
 		}
@@ -148,6 +165,9 @@ func (b *builds) observeAppend(events []api.Event) {
 // observeRunEnd verifies that a run expires only after its worker has killed the job.
 func (b *builds) observeRunEnd(run *runhistory.Run) {
 	b.counts["run/"+cmp.Or(run.Reason, "succeeded")]++
+	if b.lineage.current[run.Partition] == run.ID && len(b.lineage.untainted[run.Partition]) > 1 {
+		b.counts["run/replaced_a_stale_instance"]++
+	}
 	if b.state.Workers[run.Worker].IsQuarantined() {
 		b.counts["run/on_quarantined_worker"]++
 	}

@@ -202,10 +202,17 @@ func (c readCheck) checkExportedEvent(origin *realm, stored api.Event) api.Event
 	if !c.realm.mayHave(origin, stored.Stream) {
 		c.Failf("exports: node %s returns %s", c.node.Name, formatEvent(stored))
 	}
-	if isRedacted(stored.Stream) {
+	if isRedacted(stored.Stream) || hasAnyPrefix(stored.Stream, "hq/$exports/", model.KindPartition.Stream("hq", "")) {
+		if record, _ := model.Decode[model.PartitionRecord](stored); slices.ContainsFunc(record.Inputs, c.isOfAnotherSite) {
+			c.Failf("exports: node %s returns a record with an input of another site: %s", c.node.Name, stored.Data)
+		}
 		stored.Data = origin.history.eventAt(stored.Position).Data
 	}
 	return stored
+}
+
+func (c readCheck) isOfAnotherSite(input api.Instance) bool {
+	return !hasAnyPrefix(input.Partition, "hq/", c.realm.name+"/")
 }
 
 // isRefusedByExports reports whether err is a correct refusal to read stream from a filtered copy.

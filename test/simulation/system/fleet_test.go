@@ -50,6 +50,9 @@ type fleet struct {
 	absentSite *realm
 	// answerLossProbability is the share of answers that do not reach their client.
 	answerLossProbability float64
+	// keepsPreviousFormat is true if a realm never gets the newest format. It rebuilds no
+	// stale instance, so jobs then have no sources or optional inputs.
+	keepsPreviousFormat bool
 
 	lastID int
 	// counts says how often each mechanism and outcome occurred.
@@ -76,6 +79,8 @@ type realm struct {
 	unmountsArchive bool
 	// mountPointObjects, unless nil, is what such a store has instead.
 	mountPointObjects *objectstoretest.Memory
+	// keepsArchived disables releases, and suppliesNoCopy hides the own log from server.readLinked.
+	keepsArchived, suppliesNoCopy bool
 	// objects is nil without an archive.
 	objects *objectstoretest.Memory
 	placementState

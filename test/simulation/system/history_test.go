@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"reflect"
 	"slices"
 	"time"
 
@@ -173,7 +174,7 @@ func (h *history) checkAnswer(checked *attempt) {
 func (h *history) isSameResult(actual, expected api.AppendResult) bool {
 	expected.History = h.lineage.HistoryID()
 	actual.History = cmp.Or(actual.History, expected.History)
-	return actual == expected
+	return reflect.DeepEqual(actual, expected)
 }
 
 func (h *history) checkApplied(node string, events []api.Event) {

@@ -74,6 +74,7 @@ func (l *link) open() {
 	}
 	l.liveness = plan.NewLiveness(l.owner.WallTime(), l.Dialed)
 	l.owner.links = append(l.owner.links, l)
+	l.owner.markOrigin(l.Realm)
 	for _, connection := range l.connections {
 		connection.addCloseHandler(l.close)
 	}
@@ -89,7 +90,7 @@ func (l *link) close() {
 	for _, connection := range l.connections {
 		connection.close()
 	}
-	l.owner.requestStep()
+	l.owner.markOrigin(l.Realm)
 }
 
 func (l *link) monitorConnections() {
@@ -104,7 +105,10 @@ func (l *link) monitorConnections() {
 			connection.sendPacket(pingBytes, func() { connection.remote.sendPacket(pingBytes, func() {}) })
 		}
 	}
-	l.Suspect = result.Suspect
+	if l.Suspect != result.Suspect {
+		l.Suspect = result.Suspect
+		s.markOrigin(l.Realm)
+	}
 	l.sendAdvertisement()
 	s.schedule(plan.LivenessInterval, l.monitorConnections)
 }
@@ -118,7 +122,7 @@ func (l *link) sendAdvertisement() {
 		l.connections[plan.ControlConnection].sendPacket(len(message), func() {
 			l.remote.Received = &advertisement
 			l.remote.owner.addOrigin(l.remote.Realm)
-			l.remote.owner.requestStep()
+			l.remote.owner.markOrigin(l.remote.Realm)
 		})
 	}
 }
@@ -137,7 +141,7 @@ func (l *link) resolveSource(origin string) (source transfer.Source, err error) 
 	var relayed *replica.Mirror
 	if origin != s.realm.name {
 		s.addOrigin(origin)
-		relayed = s.mirrors[slices.IndexFunc(s.mirrors, func(m *mirror) bool { return m.Origin == origin })].Mirror
+		relayed = s.findMirror(origin).Mirror
 		source.Limit = func() (api.Position, <-chan struct{}) { return s.ReadablePosition(origin), nil }
 		if s.findRealm(l.Realm).hasFilteredCopy(s.findRealm(origin)) {
 			s.counts["exports/relayed_transfer"]++

@@ -3,7 +3,6 @@ package system
 import (
 	"cmp"
 	"errors"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/consensus"
+	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/log/eventlog"
 	"github.com/kolvana/realmlog/internal/log/placement"
 	"github.com/kolvana/realmlog/internal/log/transfer"
@@ -23,7 +23,11 @@ import (
 
 // placementState is the part of a realm that concerns placed mirrors.
 type placementState struct {
-	minPlacedEvents  api.Position
+	minPlacedEvents api.Position
+	// loads, unless it is nil, has the plan.Report.Load of each node, and makes every pending event a backlog.
+	loads map[*simulation.Node]plan.LoadReport
+	// idleOriginCount origins never connect. They only make the fleet large.
+	idleOriginCount  int
 	storageNodeCount int
 	// checkedOrigins has the latest state of each origin that observePlacements has seen.
 	checkedOrigins map[string]machine.Origin
@@ -123,6 +127,9 @@ func (s *shipper) proposeCopysets(status *consensus.Status) {
 	if s.isPlacing {
 		return
 	}
+	if s.realm.loads != nil {
+		s.placer.MinStripedEvents = 1
+	}
 	changes := s.placer.ChooseChanges(s.WallTime(), s.view, s.View(), status)
 	if command, _ := s.View().PlanCopysetChanges(changes); command != nil {
 		s.logger.Info("proposing copysets", "node", s.node.Name, "changes", changes)
@@ -173,7 +180,7 @@ func (r *realm) checkSegmentDurability(origin machine.Origin) {
 	segments := origin.Placement.ListSegments(origin.Watermark)
 	holderCounts := make([]int, len(segments))
 	for nodeIndex, node := range r.Nodes {
-		log, err := eventlog.Open(node.FS.Crash(nil), filepath.Join(storeDirectory, machine.MirrorsDirectory, origin.LogName()), eventlog.Options{})
+		log, err := openMirrorAfterPowerLoss(node, origin.LogName())
 		for index, segment := range segments {
 			positions := eventlog.Range{First: max(segment.After.Position, r.releasedEnds[origin.LogName()]) + 1, Last: segment.End.Position}
 			isHeld := positions.First > positions.Last || err == nil && log.IsLocal(positions) && log.Contains(segment.End)
@@ -219,6 +226,18 @@ func runPlacedFaults(t *testing.T, seed uint64) *fleet {
 
 func TestPlacedMirrorsSurviveRandomFaults(t *testing.T) {
 	simulation.RunSeeds(t, 12, func(t *testing.T, seed uint64) { runPlacedFaults(t, seed) })
+}
+
+func TestMirrorsOfALargeFleetSurviveRandomFaults(t *testing.T) {
+	simulation.RunSeeds(t, 2, func(t *testing.T, seed uint64) {
+		f := newFleet(t, seed)
+		headquarters := f.drawPlacedTopology()
+		headquarters.idleOriginCount = 64
+		f.runFaultPhases()
+		require.True(t, slices.ContainsFunc(headquarters.Nodes, func(node *simulation.Node) bool {
+			return headquarters.servers[node].shipper.view.IsLargeFleet()
+		}))
+	})
 }
 
 func TestPlacedMirrorsOnStorageNodesSurviveADrainAndTwoLosses(t *testing.T) {
@@ -299,8 +318,9 @@ func (r *realm) distortView(view *plan.View) *plan.View {
 		forged := *report
 		forged.Mirrors = slices.Clone(report.Mirrors)
 		for index := range forged.Mirrors {
+			forged.Mirrors[index] = new(*forged.Mirrors[index])
 			if local := view.Local.FindMirror(forged.Mirrors[index].Origin); local != nil && local.Epoch > 0 {
-				r.forgeReport(local, &forged.Mirrors[index])
+				r.forgeReport(local, forged.Mirrors[index])
 			}
 		}
 		if report != view.Local {
@@ -320,7 +340,7 @@ func (r *realm) visitSealedSegments(visit func(s *server, mirrored *machine.Hist
 		for _, mirrored := range s.View().Histories() {
 			for _, segment := range mirrored.Placement.ListSegments(mirrored.Watermark) {
 				if segment.IsSealed && len(segment.Nodes) > 0 {
-					visit(s, &mirrored, segment)
+					visit(s, mirrored, segment)
 				}
 			}
 		}
@@ -470,10 +490,16 @@ func TestPlacedMirrorsWaitForAThirdRunningMember(t *testing.T) {
 	stopped := simulation.ExcludeNodes(r.Nodes, leader)[1:]
 	simulation.CutPower(stopped...)
 	f.RunFor(5 * time.Second)
-	origins := r.servers[leader].Origins()
+	listWatermarks := func() (marks []event.Mark) {
+		for _, origin := range r.servers[leader].Origins() {
+			marks = append(marks, origin.Watermark)
+		}
+		return marks
+	}
+	watermarks := listWatermarks()
 	f.RunFor(time.Minute)
 	r.requireAppend(0)
-	require.Equal(t, origins, r.servers[leader].Origins(), "an event on two nodes must not become readable")
+	require.Equal(t, watermarks, listWatermarks(), "an event on two nodes must not become readable")
 
 	stopped[0].Start()
 	r.requireReplay(recoveryTimeout, f.mapEnds(r.findCommittedEnd), leader)

@@ -1,6 +1,7 @@
 package system
 
 import (
+	"strings"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
@@ -43,7 +44,11 @@ func (p *planner) runRound() {
 	if active == nil || p.foldLog() != nil {
 		return
 	}
-	for _, decision := range active.Plan(scheduler.Environment{RealmTime: p.readRealmClock(), Monotonic: p.Now(), Reader: p.readStream, ListStreams: p.listStreams, ReadTopology: p.readTopology, AreExported: p.shipper.exporter.ArePartitionsExported}) {
+	environment := scheduler.Environment{
+		RealmTime: p.readRealmClock(), Monotonic: p.Now(), Reader: p.readStream, ReadEvents: p.readEvents, ListStreams: p.listStreams,
+		ReadTopology: p.readTopology, AreExported: p.shipper.exporter.ArePartitionsExported,
+	}
+	for _, decision := range active.Plan(environment) {
 		p.realm.sendAppendTo(p.server, decision.Appends(), clientTimeout, func(results []api.AppendResult, err error) {
 			p.schedule(0, func() { active.Complete(decision, results, err, p.Now()) })
 		})
@@ -73,6 +78,14 @@ func (p *planner) readStream(request api.ReadStreamRequest) (api.StreamPage, err
 	return page, convertFault(err)
 }
 
+// readEvents may read deleted events. Without them, the search for late events could only wait.
+func (p *planner) readEvents(request api.ReadEventsRequest) (api.EventPage, error) {
+	p.realm.isCutOff = false
+	defer func() { p.realm.isCutOff = true }()
+	page, err := p.View().ReadEvents(request)
+	return page, convertFault(err)
+}
+
 func (p *planner) listStreams(request api.ListStreamsRequest) (api.StreamList, error) {
 	list, err := p.View().ListStreams(request)
 	return list, convertFault(err)
@@ -86,9 +99,15 @@ func convertFault(err error) error {
 }
 
 func (p *planner) readTopology() (model.Topology, error) {
-	var status api.Status
+	status := api.Status{FormatVersion: int(p.View().FormatVersion()), Position: p.View().Position()}
+	status.Clock.Time = p.readRealmClock()
 	for _, m := range p.shipper.mirrors {
-		status.Mirrors = append(status.Mirrors, api.MirrorStatus{Realm: m.Origin})
+		if strings.HasPrefix(m.Origin, idleOriginPrefix) {
+			continue
+		}
+		// No realm counts as cut off, so every want waits for the rebuilds and confirmations that it needs.
+		position := p.ReadablePosition(m.Origin)
+		status.Mirrors = append(status.Mirrors, api.MirrorStatus{Realm: m.Origin, Position: position, SourcePosition: position, LastContact: &status.Clock.Time})
 		if p.realm.isLinkedTo(p.findRealm(m.Origin)) {
 			status.Links = append(status.Links, api.LinkStatus{Realm: m.Origin})
 		}

@@ -45,8 +45,8 @@ func TestRandomRunsReachEveryMechanism(t *testing.T) {
 		"append/unavailable", "append/outcome_unknown", "forwarded_append/ok", "forwarded_append/duplicate", "forwarded_append/owner_unreachable",
 		"read/stale=false/remote=false", "read/stale=false/remote=true", "read/stale=true/remote=false", "read/stale=true/remote=true",
 		"run/succeeded", "run/" + model.ReasonLeaseExpired, "run/" + model.ReasonNotStarted, "run/" + model.ReasonRequested, "run/" + model.ReasonExitStatus,
-		"blocked_operations", "index_steps", "installed_snapshots", "opened_links", "repaired_ranges", "transferred_block_bytes", "verified_watermarks",
-		"verified_plans", "refused_fetches",
+		"run/replaced_a_stale_instance", "blocked_operations", "index_steps", "installed_snapshots", "opened_links", "repaired_ranges", "transferred_block_bytes", "verified_watermarks",
+		"verified_plans", "further_groups", "refused_fetches", "journal/syncs", "journal/checkpointed_logs",
 	}
 	for seed := uint64(1); seed <= 100 && len(missing) > 0; seed++ {
 		counts := runRandomFaults(t, seed).counts

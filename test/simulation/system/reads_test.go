@@ -4,13 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/log/eventlog"
 	"github.com/kolvana/realmlog/internal/store/machine"
 	"github.com/kolvana/realmlog/test/simulation"
 )
@@ -252,11 +250,11 @@ func (r *realm) isReportedByMajority(origin machine.Origin) bool {
 // checkWatermarkDurability opens the mirrors as a power loss would leave them. A
 // node that has ever lost data counts as a holder: it may have lost them after its report.
 func (r *realm) checkWatermarkDurability(origin machine.Origin) {
-	directory, holderCount := filepath.Join(storeDirectory, machine.MirrorsDirectory, (&machine.History{Origin: origin}).LogName()), 0
+	holderCount := 0
 	for _, node := range r.Nodes[:r.countVoters()] {
 		if node.DataLossCount > 0 {
 			holderCount++
-		} else if log, err := eventlog.Open(node.FS.Crash(nil), directory, eventlog.Options{}); err == nil && log.Contains(origin.Watermark) {
+		} else if log, err := openMirrorAfterPowerLoss(node, origin.LogName()); err == nil && log.Contains(origin.Watermark) {
 			holderCount++
 		}
 	}

@@ -220,7 +220,7 @@ func (r *realm) resolveForks() {
 func (s *server) fillArchives() {
 	for _, archive := range s.View().Histories() {
 		if archive.IsArchive() && s.node.Status().Confirmed && !s.installFetch.isActive() {
-			_ = s.FillArchive(s.t.Context(), &archive)
+			_ = s.FillArchive(s.t.Context(), archive)
 		}
 	}
 }

@@ -29,6 +29,8 @@ type retention struct {
 	checkpointAppends map[string][]api.StreamAppend
 	// isCutOff is true during the work that must not depend on archive, and isApplying during that which must not even try.
 	isCutOff, isApplying bool
+	// needsPermits makes a site ask the archive of headquarters, while exceedsBudget is true.
+	needsPermits, exceedsBudget bool
 }
 
 func TestFleetSurvivesRandomFaultsWhileDeleting(t *testing.T) {
@@ -39,9 +41,13 @@ func TestFleetSurvivesRandomFaultsWhileDeleting(t *testing.T) {
 	})
 }
 
+func (r *realm) enableRetention() {
+	r.retention = retention{archive: machinetest.NewRealm(r.fleet.t, "archive", 0), floors: map[string]api.Position{}, checkpointAppends: map[string][]api.StreamAppend{}}
+}
+
 func (f *fleet) runFaultPhasesWhileDeleting() {
 	for _, r := range f.realms {
-		r.retention = retention{archive: machinetest.NewRealm(f.t, "archive", 0), floors: map[string]api.Position{}, checkpointAppends: map[string][]api.StreamAppend{}}
+		r.enableRetention()
 		for blockIndex := range 30 {
 			f.After(time.Duration(5+2*blockIndex)*time.Second, func() { r.sendAppend(r.newAppend(blockBytes), clientTimeout, ignoreAnswer) })
 		}
@@ -102,6 +108,9 @@ func (s *server) callUplink(request []byte) ([]byte, error) {
 	if s.realm.isApplying {
 		s.Failf("determinism: node %s reads a deleted event while it applies an entry", s.node.Name)
 	}
+	if machine.IsPermitRequest(request) {
+		return s.servePermitRequest(request)
+	}
 	if s.realm.isCutOff {
 		return nil, errConnectionClosed
 	}
@@ -157,6 +166,9 @@ func (s *server) startRetention() {
 	s.repeat(time.Second, func() {
 		if !isWriting && s.node.Status().State == api.StateLeader && s.node.Status().Confirmed {
 			if limit, err := s.archiveOwnLog(); err == nil {
+				if s.realm.needsPermits {
+					limit = s.planPermittedFloor()
+				}
 				s.raiseFloor(limit, setUntil(&isWriting))
 			}
 		}
@@ -188,7 +200,7 @@ func (s *server) raiseFloor(limit api.Position, done func()) {
 				return nil, errors.New("the run has ended")
 			}
 			return answer.Results, answer.Err
-		}).RaiseFloors(limits)
+		}).RaiseFloors(machine.FloorPlan{Limits: limits})
 	})
 	s.t.Cleanup(stop)
 	var resume api.AppendCallback

@@ -15,6 +15,7 @@ import (
 	"github.com/kolvana/realmlog/internal/log/eventlog"
 	"github.com/kolvana/realmlog/internal/log/indexedlog"
 	"github.com/kolvana/realmlog/internal/log/transfer"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
 	"github.com/kolvana/realmlog/internal/store/machine"
 	"github.com/kolvana/realmlog/test/simulation"
@@ -57,8 +58,9 @@ func (r *realm) bootServer(node *simulation.Node) (_ consensus.StateMachine, err
 	r.rebuildingNodes[node] = r.rebuildingNodes[node] || node.DataLost
 	s := &server{fleet: r.fleet, realm: r, node: node}
 	s.Machine, err = machine.Open(machine.Config{
+		RetentionPolicy: model.RetentionPolicy{}, JournalBytesPerLog: journalBytesPerLog,
 		FS: node.FS, Directory: storeDirectory, Realm: r.name, Node: node.Name, CallPeers: s.callPeers, IsStorageNode: s.isStorageNode, Resources: indexedlog.NewResources(r.resources),
-		Archive: r.newArchiveReader(), Fetch: s.fetchSnapshotLog, CallUplink: s.callUplink, OnChange: s.handleChange, IsConfirmed: func() bool { return node.Status().Confirmed },
+		Archive: r.newArchiveReader(), ReadLinked: s.readLinked, Fetch: s.fetchSnapshotLog, CallUplink: s.callUplink, OnChange: s.handleChange, IsConfirmed: func() bool { return node.Status().Confirmed },
 	})
 	if err != nil {
 		return nil, err
@@ -70,6 +72,7 @@ func (r *realm) bootServer(node *simulation.Node) (_ consensus.StateMachine, err
 		s.repeat(machine.DiskCheckInterval, s.monitorDisk)
 		s.repeat(maintenanceInterval, s.maintainLogs)
 		s.repeat(maintenanceInterval, s.fillArchives)
+		s.repeat(maintenanceInterval, s.advanceCheckpoint)
 		s.repeat(plan.LivenessInterval, s.shipper.requestStep)
 		s.startRelocator()
 		s.startRetention()

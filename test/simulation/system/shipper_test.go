@@ -1,8 +1,8 @@
 package system
 
 import (
-	"bytes"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -21,8 +21,9 @@ import (
 )
 
 const (
-	stepDelay     = 20 * time.Millisecond
-	proposalDelay = 35 * time.Millisecond
+	stepDelay        = 20 * time.Millisecond
+	proposalDelay    = 35 * time.Millisecond
+	idleOriginPrefix = "idle-"
 )
 
 // shipper drives packages plan and replica for one server.
@@ -31,26 +32,48 @@ type shipper struct {
 	exporter *replica.Exporter
 	placer   replica.Placer
 	view     *plan.View
-	health   plan.Health
+	builder  replica.ViewBuilder
 	dialers  []*plan.Dialer
 	links    []*link
 	// mirrors is sorted by origin.
 	mirrors []*mirror
-	reports map[*simulation.Node]receivedReport
+	// markedOrigins is that of replica.StepInput.
+	markedOrigins []string
+	reports       map[*simulation.Node]receivedReport
+	publishers    map[*simulation.Node]*publisher
 
 	isStepDue, isProposing, isAccepting, isPlacing bool
-	publishedReport                                []byte
-	publishTime                                    time.Duration
+	flushCount                                     uint64
+	flushTime                                      time.Duration
 }
 
 type receivedReport struct {
 	*plan.Report
+	// from is the connection, and sequence the number of its last message.
+	from                  *publisher
+	sequence              int
 	sendTime, receiveTime time.Duration
+}
+
+// publisher is one connection for reports. A lost or reordered message resets it.
+type publisher struct {
+	plan.Publisher
+	sequence int
+	isReset  bool
 }
 
 func newShipper(owner *server) *shipper {
 	s := &shipper{server: owner, exporter: owner.newExporter(), view: plan.NewView(&plan.Report{Node: owner.node.Name}, nil), reports: map[*simulation.Node]receivedReport{}}
+	s.publishers = map[*simulation.Node]*publisher{}
+	s.builder = replica.ViewBuilder{Reporter: s, Policy: &s.realm.policy}
+	if s.node.BootCount%2 == 1 {
+		// With few origins, the default sweep would hide a missing mark.
+		s.builder.SweepTimePerOrigin = time.Second
+	}
 	s.placer = replica.Placer{Policy: &s.realm.policy, MinPlacedEvents: s.realm.minPlacedEvents}
+	for index := range s.realm.idleOriginCount {
+		s.addOrigin(fmt.Sprint(idleOriginPrefix, index))
+	}
 	for _, uplink := range s.realm.policy.Uplinks {
 		s.dialers = append(s.dialers, plan.NewDialer(uplink.Addresses, s.Random))
 		for _, origin := range uplink.ListOrigins() {
@@ -65,7 +88,41 @@ func (s *shipper) addOrigin(origin string) {
 	if !found {
 		s.DeclareOrigin(origin)
 		s.mirrors = slices.Insert(s.mirrors, index, &mirror{Mirror: replica.NewMirror(s.server, origin), owner: s, needsAttempt: true})
+		s.markedOrigins = append(s.markedOrigins, origin)
 	}
+}
+
+func (s *shipper) findMirror(origin string) *mirror {
+	if index := slices.IndexFunc(s.mirrors, func(m *mirror) bool { return m.Origin == origin }); index >= 0 {
+		return s.mirrors[index]
+	}
+	return nil
+}
+
+func (s *shipper) markOrigin(origin string) {
+	s.markedOrigins = append(s.markedOrigins, origin)
+	s.requestStep()
+}
+
+func (s *shipper) AddOrigin(origin string) { s.addOrigin(origin) }
+
+func (s *shipper) BuildMirrorReport(origin string) (plan.MirrorReport, bool) {
+	m := s.findMirror(origin)
+	if m == nil {
+		return plan.MirrorReport{}, false
+	}
+	report, isOutdated := m.BuildReport()
+	m.needsAttempt = m.needsAttempt || isOutdated
+	return report, true
+}
+
+func (s *shipper) BuildLinkReports(realm string, hasQuorum bool) (reports []plan.LinkReport) {
+	for _, carried := range s.links {
+		if carried.Realm == realm {
+			reports = append(reports, carried.BuildReport(s, &s.realm.policy, hasQuorum))
+		}
+	}
+	return reports
 }
 
 func (s *shipper) requestStep() {
@@ -78,12 +135,17 @@ func (s *shipper) requestStep() {
 func (s *shipper) step() {
 	s.isStepDue = false
 	status := s.node.Status()
-	s.view = s.buildView(&status)
+	view, dirty := s.buildView(&status)
+	s.view = view
 	if s.view.Local.CaughtUp && !s.node.DataLost && !s.realm.damagedNodes[s.node] {
 		delete(s.realm.rebuildingNodes, s.node)
 	}
 	for _, m := range s.mirrors {
-		if changed := m.AssignSource(s.WallTime(), s.view, status.Confirmed && !s.reserve.IsFull()); status.Confirmed && (changed || m.needsAttempt) {
+		if slices.ContainsFunc(dirty, func(origin plan.Origin) bool { return origin.Realm == m.Origin }) {
+			m.isCandidate = true
+			m.needsAttempt = m.AssignSource(s.WallTime(), s.view, status.Confirmed && !s.reserve.IsFull()) || m.needsAttempt
+		}
+		if status.Confirmed && m.needsAttempt {
 			m.startAttempt()
 		}
 	}
@@ -92,7 +154,7 @@ func (s *shipper) step() {
 			s.findLink(reported.LinkID).close()
 		}
 	}
-	s.publishReport()
+	s.publishReport(status.Leader)
 	if status.Confirmed {
 		s.dialUplinks()
 		s.proposeAcceptances()
@@ -101,57 +163,62 @@ func (s *shipper) step() {
 	}
 }
 
-func (s *shipper) buildView(status *consensus.Status) *plan.View {
+func (s *shipper) buildView(status *consensus.Status) (_ *plan.View, dirty []plan.Origin) {
 	var peers []*plan.Report
 	for _, node := range s.realm.Nodes {
 		if received, found := s.reports[node]; found && s.Now()-received.receiveTime < plan.ReportTimeout {
 			peers = append(peers, received.Report)
 		}
 	}
-	local, origins := &plan.Report{Node: s.node.Name, BootEpoch: status.BootEpoch, AppliedIndex: s.view.Local.AppliedIndex}, replica.ListOrigins(s)
-	if s.Now()-s.publishTime >= plan.LivenessInterval || s.DrawBool(0.2) {
-		local.AppliedIndex = uint64(status.AppliedIndex)
-	}
-	for _, origin := range origins {
-		s.addOrigin(origin.Realm)
-	}
-	for _, m := range s.mirrors {
-		if status.Confirmed {
-			report, isOutdated := m.BuildReport()
-			local.Mirrors, m.needsAttempt = append(local.Mirrors, report), m.needsAttempt || isOutdated
-		}
-	}
+	local := &plan.Report{Node: s.node.Name, BootEpoch: status.BootEpoch, AppliedIndex: uint64(status.AppliedIndex), Load: s.realm.loads[s.node]}
 	if status.Confirmed {
 		local.OwnEnd = s.OwnLog().End()
 	}
-	s.health.Update(s.WallTime(), plan.NodeState{Confirmed: status.Confirmed, HasLeader: status.Leader != "", Writable: !s.reserve.IsFull(), IsStalled: status.IsStalled, Origins: origins, Members: status.Members}, local, peers)
-	for _, carried := range s.links {
-		local.Links = append(local.Links, carried.BuildReport(s, &s.realm.policy, local.HasQuorum))
-	}
-	return plan.NewView(local, peers)
+	node := plan.NodeState{Confirmed: status.Confirmed, HasLeader: status.Leader != "", Writable: !s.reserve.IsFull(), IsStalled: status.IsStalled, Members: status.Members}
+	marked := s.markedOrigins
+	s.markedOrigins = nil
+	return s.builder.Build(s.WallTime(), replica.StepInput{Local: local, Peers: peers, Node: node, State: s.View(), MarkedOrigins: marked})
 }
 
-func (s *shipper) publishReport() {
-	sent := receivedReport{Report: s.view.Local, sendTime: s.Now()}
-	message, urgentFields := (&plan.Gossip{Report: *sent.Report}).Encode(s.View().FormatVersion()), sent.EncodeUrgentFields()
-	if bytes.Equal(urgentFields, s.publishedReport) && s.Now()-s.publishTime < plan.ReportInterval-plan.LivenessInterval {
+func (s *shipper) publishReport(leader string) {
+	if s.Now()-s.flushTime >= plan.ReportInterval-plan.LivenessInterval {
+		s.flushTime = s.Now()
+		s.flushCount++
+	}
+	publication := &plan.Publication{Report: s.view.Local, Version: s.View().FormatVersion(), Leader: leader, FlushCount: s.flushCount}
+	for _, node := range s.realm.Nodes {
+		peer := s.realm.findServer(node)
+		if peer == s.server || !s.canReach(peer) {
+			delete(s.publishers, node)
+			continue
+		}
+		if s.publishers[node] == nil || s.publishers[node].isReset {
+			s.publishers[node] = &publisher{Publisher: plan.Publisher{Peer: node.Name}}
+		}
+		connection := s.publishers[node]
+		if gossip, _ := connection.Step(publication); gossip != nil {
+			connection.sequence++
+			sent, message := receivedReport{from: connection, sequence: connection.sequence, sendTime: s.Now()}, gossip.Encode(publication.Version)
+			s.realm.Network.Send(s.node.Name, node.Name, len(message), func() { peer.shipper.receiveReport(s.node, sent, message) })
+		}
+	}
+}
+
+func (s *shipper) receiveReport(from *simulation.Node, received receivedReport, message []byte) {
+	previous := s.reports[from]
+	gossip, err := plan.DecodeGossip(message)
+	if err != nil || received.sendTime <= previous.sendTime {
+		s.node.CheckError(err)
 		return
 	}
-	s.publishedReport, s.publishTime = urgentFields, s.Now()
-	for _, node := range s.realm.Nodes {
-		if peer := s.realm.findServer(node); peer != s.server && s.canReach(peer) {
-			s.realm.Network.Send(s.node.Name, node.Name, len(message), func() { peer.shipper.receiveReport(s.node, sent) })
-		}
+	if gossip.IsDelta && (received.from != previous.from || received.sequence != previous.sequence+1) {
+		received.from.isReset = true
+		return
 	}
-}
-
-func (s *shipper) receiveReport(from *simulation.Node, report receivedReport) {
-	report.receiveTime = s.Now()
-	if report.sendTime > s.reports[from].sendTime {
-		s.reports[from] = report
-		for _, reported := range report.Mirrors {
-			s.addOrigin(reported.Origin)
-		}
+	received.Report, err = gossip.BuildReport(previous.Report)
+	if s.node.CheckError(err) {
+		received.receiveTime = s.Now()
+		s.reports[from] = received
 		s.requestStep()
 	}
 }
@@ -162,7 +229,11 @@ func (s *shipper) proposeWatermarks(quorum plan.Quorum) {
 	}
 	var batch []machine.Watermark
 	for _, m := range s.mirrors {
-		if watermark, found := m.ChooseWatermark(s.realm.distortView(s.view), quorum); found {
+		if !m.isCandidate {
+			continue
+		}
+		watermark, found := m.ChooseWatermark(s.realm.distortView(s.view), quorum)
+		if m.isCandidate = found; found {
 			batch = append(batch, watermark)
 		}
 	}
@@ -187,6 +258,9 @@ type mirror struct {
 	owner                   *shipper
 	fetch                   *fetch
 	needsAttempt, isSyncDue bool
+	// isCandidate is true if the mirror may have a watermark to propose.
+	isCandidate  bool
+	partialBlock transfer.PartialBlock
 }
 
 func (m *mirror) startAttempt() {
@@ -194,7 +268,7 @@ func (m *mirror) startAttempt() {
 	m.needsAttempt = false
 	attempt, err := m.StartAttempt()
 	m.requestSync()
-	m.owner.requestStep()
+	m.owner.markOrigin(m.Origin)
 	if err != nil {
 		m.owner.schedule(replica.MaxRetryDelay, func() { m.needsAttempt = true })
 	} else if attempt.Source != (plan.Source{}) {
@@ -225,19 +299,26 @@ func (m *mirror) startFetch(attempt replica.Attempt) (*fetch, error) {
 	options := transfer.FetchOptions{
 		VerifyChain: source.IsLink(), MaxWindowBytes: s.realm.maxWindowBytes,
 		OnProgress: func(sinkEnd, sourceEnd api.Position) {
-			m.RecordProgress(&attempt, sinkEnd, sourceEnd)
+			// Any step may report the unsynced end.
+			s.markedOrigins = append(s.markedOrigins, m.Origin)
+			if m.RecordProgress(&attempt, sinkEnd, sourceEnd) {
+				s.requestStep()
+			}
 			m.requestSync()
 			s.wakeUploads()
 		},
 	}
+	if source.IsLink() {
+		// Simulated work takes no time, so the share is fixed: half, all or none of the blocks.
+		options.MaxPackedShare = transfer.FullShare / 2 * transfer.Share(s.node.BootCount%3)
+		options.ReadTail = attempt.Log.Tail
+		if attempt.FindLinkFormat(s.view) >= format.V3 {
+			options.PartialBlock, options.Codec = &m.partialBlock, eventlog.LinkCodec
+		}
+	}
 	carried := s.findLink(source.Link)
 	if carried != nil {
-		if carried.Format >= format.V2 {
-			// Simulated work takes no time, so the share is fixed: half, all or none of the blocks.
-			options.MaxPackedShare = transfer.FullShare / 2 * transfer.Share(s.node.BootCount%3)
-			options.ReadTail = attempt.Log.Tail
-		}
-		if err := s.exporter.Subscribe(&options, attempt, carried.Format); err != nil {
+		if err := s.exporter.Subscribe(&options, attempt); err != nil {
 			return nil, err
 		}
 	}
@@ -264,6 +345,7 @@ func (m *mirror) failAttempt(attempt replica.Attempt, err error) {
 	s.logger.Info("a transfer failed", "node", s.node.Name, "origin", m.Origin, "source", attempt.Source, "error", err)
 	failure := m.FailAttempt(s.WallTime(), s.view, attempt, err)
 	m.needsAttempt = true
+	s.schedule(failure.RetryDelay, func() { s.markOrigin(m.Origin) })
 	if len(s.findRealm(m.Origin).replacedLogs) > 0 {
 		m.reportFork(attempt, failure)
 	} else if _, isFork := errors.AsType[*transfer.ForkError](err); isFork || errors.Is(err, eventlog.ErrChainMismatch) || errors.Is(err, bincodec.ErrMalformed) {
@@ -281,11 +363,11 @@ func (m *mirror) requestSync() {
 func (m *mirror) syncLog() {
 	s := m.owner
 	m.isSyncDue = false
-	if !m.NeedsSync(s.WallTime()) {
+	if !m.NeedsSync(s.WallTime()) || m.syncThroughJournal() {
 		return
 	}
 	if isBlocked, err := m.Sync(s.WallTime); s.node.CheckError(err) && isBlocked {
 		s.schedule(replica.MaxRetryDelay, m.requestSync)
 	}
-	s.requestStep()
+	s.markOrigin(m.Origin)
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kolvana/realmlog/internal/log/eventlog"
 	"github.com/kolvana/realmlog/internal/log/transfer"
 )
 
@@ -51,7 +52,7 @@ func (f *fetch) start() *fetch {
 func (s *server) fetchFromPeer(peer *server, receiver *transfer.Receiver, onEnd func(error)) *fetch {
 	return (&fetch{connection: s.openConnection(peer), receiver: receiver, onEnd: onEnd, resolve: func(name string) (transfer.Source, error) {
 		log, err := peer.FindLog(name)
-		return transfer.Source{Log: log}, err
+		return transfer.Source{Log: log, Encoding: eventlog.Plain}, err
 	}}).start()
 }
 

@@ -21,6 +21,7 @@ func TestRandomFaultsDuringAnUpgrade(t *testing.T) {
 	simulation.RunSeeds(t, 6, func(t *testing.T, seed uint64) {
 		f := newFleet(t, seed)
 		f.drawTopology()
+		f.keepsPreviousFormat = true
 		mixedRealm := simulation.DrawItem(f.Scheduler, f.realms...)
 		skippedNode := simulation.DrawItem(f.Scheduler, mixedRealm.Nodes...)
 		for _, r := range f.realms {
@@ -61,8 +62,8 @@ func (s *server) checkEntryFormat(entry consensus.Entry) {
 		s.Failf("upgrade: node %s of the previous release got entry %d of format version %d", s.node.Name, entry.Index, entry.Format)
 	}
 	for _, command := range entry.Commands {
-		if err := s.View().CheckCommandFormat(command); err != nil {
-			s.Failf("upgrade: node %s of the previous release got command kind %d: %w", s.node.Name, command[0], err)
+		if required := machine.FindCommandFormat(command); required > previousFormats.Max {
+			s.Failf("upgrade: node %s of the previous release got command kind %d of format version %d", s.node.Name, command[0], required)
 		}
 	}
 }

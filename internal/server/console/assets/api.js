@@ -52,14 +52,19 @@ export function formatItemPath(collection, name) {
  * @param {string} path
  * @param {Query} query
  * @param {AbortSignal} signal
+ * @param {RequestInit} [options]
  */
-async function fetchText(path, query, signal) {
+async function fetchText(path, query, signal, options) {
   // fetch refuses a relative URL if the page's URL has credentials.
   const response = await fetch(location.origin + path + formatQuery(query), {
     signal: AbortSignal.any([signal, AbortSignal.timeout(requestTimeoutMs)]),
     cache: "no-store",
+    ...options,
   }).catch((cause) => {
-    throw new Error(`The node at ${location.host} does not answer.`, { cause });
+    throw new Error(
+      `The node at ${location.host} does not answer.${options ? " The change may have been made; confirm again to be sure." : ""}`,
+      { cause },
+    );
   });
   nodeTimeMs = Date.parse(response.headers.get("Date") ?? "") || Date.now();
   if (response.ok) return response.text();
@@ -76,6 +81,20 @@ async function fetchText(path, query, signal) {
  */
 export async function fetchJSON(path, query, signal) {
   return JSON.parse(await fetchText(path, query, signal));
+}
+
+/**
+ * Sends a change. The node refuses it unless the browser shows that it comes from the node's own origin.
+ * @template T
+ * @param {string} path
+ * @param {object} body
+ * @returns {Promise<T>}
+ */
+export async function postJSON(path, body) {
+  const headers = { "Content-Type": "application/json" };
+  /** @type {RequestInit} */
+  const options = { method: "POST", headers, body: JSON.stringify(body), referrerPolicy: "same-origin" };
+  return JSON.parse(await fetchText(path, {}, new AbortController().signal, options));
 }
 
 /**

@@ -1,9 +1,11 @@
 // The elements that several views share.
 
-import { formatQuery } from "./api.js";
+import { fetchJSON, formatQuery } from "./api.js";
 import { createElement } from "./dom.js";
-import { formatAge } from "./format.js";
-import { listRemoteRealms } from "./remote_realms.js";
+import { formatAge, formatCount } from "./format.js";
+import { describeCatchUp, fetchOverview } from "./remote_realms.js";
+
+const maxEarlierPages = 30;
 
 /**
  * @param {string} view
@@ -48,9 +50,9 @@ export function renderNote(...content) {
   return createElement("p", { class: "note" }, ...content);
 }
 
-/** @param {string} message */
-export function renderWarning(message) {
-  return createElement("p", { class: "warning" }, message);
+/** @param {Content[]} content */
+export function renderWarning(...content) {
+  return createElement("p", { class: "warning" }, ...content);
 }
 
 /** @param {string} message */
@@ -64,23 +66,57 @@ export function renderPreformatted(text) {
 }
 
 /**
- * Warns if the local mirror of realm may be out of date.
+ * Warns if the local mirror of realm, which may be a pattern, may be out of date.
  * @param {Status} status
- * @param {string | undefined} realm
+ * @param {string} realm
+ * @param {AbortSignal} signal
  */
-export function renderMirrorWarning(status, realm) {
-  const remote = listRemoteRealms(status).find(
-    ({ mirror, inboundBacklog }) => mirror.realm === realm && inboundBacklog === undefined,
-  );
+export async function loadMirrorWarning(status, realm, signal) {
+  const isRemote = realm !== status.realm && /^[\w*?-]{1,63}$/.test(realm);
+  const overview = isRemote ? await fetchOverview({ realm }, signal) : undefined;
+  return renderMirrorWarning(overview?.summary, overview?.remotes ?? []);
+}
+
+/**
+ * @param {FleetSummary | undefined} summary
+ * @param {RemoteRealm[]} remotes Includes the first realm without contact, if summary has one.
+ */
+export function renderMirrorWarning(summary, remotes) {
+  const consequence = ", so this view may be out of date";
+  const catchUp = summary && describeCatchUp(summary, consequence);
+  const silent = remotes.find((remote) => remote.inbound_backlog === undefined && remote.state !== "retired");
+  const silentCount = summary?.unknown_backlog_count ?? 0;
   // The container keeps the indexes of later elements stable for patchNode.
   return createElement(
     "div",
     {},
-    remote &&
-      renderWarning(
-        `${realm} is ${remote.state}, so this view may be out of date. Last contact: ${formatAge(remote.mirror.last_contact)}.`,
-      ),
+    catchUp && renderWarning(catchUp),
+    silentCount > 1
+      ? renderWarning(
+          renderLink(`${formatCount(silentCount)} realms are disconnected or forked`, "realms", {}),
+          `${consequence}.`,
+        )
+      : silent &&
+          renderWarning(
+            renderLink(`${silent.mirror.realm} is ${silent.state}`, "realms", { realm: silent.mirror.realm }),
+            `${consequence}. Last contact: ${formatAge(silent.mirror.last_contact)}.`,
+          ),
   );
+}
+
+/**
+ * Returns a menu of the realms, or a text input if there are too many.
+ * @param {Status} status
+ * @param {string | undefined} selected
+ * @param {string[]} firstValues
+ * @param {AbortSignal} signal
+ */
+export async function loadRealmControl(status, selected, firstValues, signal) {
+  /** @type {{names: string[], has_more: boolean}} */
+  const { names, has_more: hasMore } = await fetchJSON("/console/realm_names", {}, signal);
+  return hasMore
+    ? renderInput("Realm", "realm", selected)
+    : renderSelect("Realm", "realm", [...firstValues, status.realm, ...names], selected);
 }
 
 /**
@@ -99,7 +135,9 @@ export function renderTable(columns, rows, emptyMessage) {
     createElement(
       "tr",
       {},
-      ...columns.map((column) => createElement(tag, { class: column.className ?? "" }, renderCell(column))),
+      ...columns.map((column) =>
+        createElement(tag, { class: column.className ?? "", "data-title": column.title }, renderCell(column)),
+      ),
     );
   const head = createElement(
     "thead",
@@ -142,7 +180,7 @@ export function renderInput(label, name, value) {
 }
 
 /**
- * An empty value is shown as "all".
+ * An empty value and "*" are shown as "all".
  * @param {string} label
  * @param {string} name
  * @param {string[]} values
@@ -150,7 +188,7 @@ export function renderInput(label, name, value) {
  */
 export function renderSelect(label, name, values, selected = "") {
   const options = [...new Set([...values, selected])].map((value) =>
-    createElement("option", value === selected ? { value, selected: "" } : { value }, value || "all"),
+    createElement("option", value === selected ? { value, selected: "" } : { value }, value && value !== "*" ? value : "all"),
   );
   return createElement("label", {}, label, createElement("select", { name }, ...options));
 }
@@ -161,10 +199,15 @@ export function renderSelect(label, name, values, selected = "") {
  * @param {string | undefined} next The `after` parameter of the next page.
  */
 export function renderPager(view, query, next) {
+  // A page token leads only forward, so the link keeps those of the earlier pages.
+  const earlier = query.earlier?.split("\n") ?? [];
+  const previous = { ...query, after: earlier.at(-1), earlier: earlier.slice(0, -1).join("\n") };
+  const following = { ...query, after: next, earlier: [...earlier, query.after ?? ""].slice(-maxEarlierPages).join("\n") };
   return createElement(
     "p",
     { class: "links" },
-    query.after && renderLink("First page", view, { ...query, after: undefined }),
-    next && renderLink("Next page", view, { ...query, after: next }),
+    query.after && renderLink("First page", view, { ...query, after: undefined, earlier: undefined }),
+    query.after && renderLink("Previous page", view, previous),
+    next && renderLink("Next page", view, following),
   );
 }

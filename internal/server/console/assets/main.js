@@ -1,13 +1,24 @@
 // Routing and refreshing. A view's whole state is in the URL fragment: #/VIEW?QUERY.
 
+import { handleActionClick } from "./actions.js";
 import { fetchJSON } from "./api.js";
 import { formatViewURL, renderFilterForm, renderInput, renderNote, renderState } from "./components.js";
 import { createElement, findElement, patchKeepingFocus } from "./dom.js";
-import { listRealmNames, recordSample } from "./remote_realms.js";
+import { fetchOverview } from "./remote_realms.js";
 import { loadPartition, loadRun, loadWant } from "./views/build_details.js";
-import { loadPartitions, loadRuns, loadWants, loadWorkers } from "./views/build_lists.js";
+import {
+  loadBackfills,
+  loadJobs,
+  loadOperations,
+  loadPartitions,
+  loadRuns,
+  loadTaints,
+  loadWants,
+  loadWorkers,
+} from "./views/build_lists.js";
 import { loadGrid } from "./views/grid.js";
 import { loadRealms } from "./views/realms.js";
+import { loadBackfill, loadOperation, loadTaint } from "./views/requests.js";
 import { loadEvent, loadStream, loadStreams } from "./views/streams.js";
 
 /** @typedef {{load: View, tab: string, refreshSeconds: number}} Route */
@@ -25,6 +36,13 @@ const routes = new Map([
   ["want", { load: loadWant, tab: "wants", refreshSeconds: 2 }],
   ["runs", { load: loadRuns, tab: "runs", refreshSeconds: 5 }],
   ["run", { load: loadRun, tab: "runs", refreshSeconds: 5 }],
+  ["backfills", { load: loadBackfills, tab: "backfills", refreshSeconds: 5 }],
+  ["backfill", { load: loadBackfill, tab: "backfills", refreshSeconds: 2 }],
+  ["taints", { load: loadTaints, tab: "taints", refreshSeconds: 5 }],
+  ["taint", { load: loadTaint, tab: "taints", refreshSeconds: 5 }],
+  ["operations", { load: loadOperations, tab: "operations", refreshSeconds: 5 }],
+  ["operation", { load: loadOperation, tab: "operations", refreshSeconds: 2 }],
+  ["jobs", { load: loadJobs, tab: "jobs", refreshSeconds: 10 }],
   ["workers", { load: loadWorkers, tab: "workers", refreshSeconds: 5 }],
 ]);
 
@@ -37,6 +55,10 @@ const unknownRoute = {
 
 /** A view waits at least this many times its load time, which bounds its share of a slow node or link. */
 const refreshBackoffFactor = 4;
+
+/** The page is marked as out of date if a status takes longer. */
+const silenceTimeoutMs = 3000;
+const statusIntervalMs = 2000;
 
 let navigation = new AbortController();
 
@@ -67,11 +89,13 @@ function renderCorrectionForm(name, query) {
  * Accepts a prefix that starts with its realm, as the lists show it.
  * @param {Query} query
  * @param {Status} status
- * @returns {Query}
+ * @param {AbortSignal} signal
+ * @returns {Promise<Query>}
  */
-function resolvePrefix(query, status) {
-  const realm = listRealmNames(status).find((name) => query.prefix?.startsWith(`${name}/`));
-  return realm ? { ...query, realm, prefix: query.prefix?.slice(realm.length + 1) } : query;
+async function resolvePrefix(query, status, signal) {
+  const [, realm, prefix] = /^([\w-]{1,63})\/(.*)$/s.exec(query.prefix ?? "") ?? [];
+  const isRealm = realm && (realm === status.realm || (await fetchOverview({ realm }, signal)).remotes.length > 0);
+  return isRealm ? { ...query, realm, prefix } : query;
 }
 
 /**
@@ -87,8 +111,8 @@ async function refreshView(name, route, query, signal) {
     const startMs = performance.now();
     let delayMs = route.refreshSeconds * 1000;
     try {
-      const status = await refreshStatus(signal);
-      const content = await route.load(resolvePrefix(query, status), status, signal);
+      const status = await fetchStatus(signal);
+      const content = await route.load(await resolvePrefix(query, status, signal), status, signal);
       if (signal.aborted) return;
       patchKeepingFocus(main, createElement("main", {}, ...content));
       findElement("#error").replaceChildren();
@@ -101,36 +125,57 @@ async function refreshView(name, route, query, signal) {
       findElement("#error").replaceChildren(message, hasContent ? " The data below is out of date; retrying." : "");
       if (!hasContent) patchKeepingFocus(main, createElement("main", {}, renderCorrectionForm(name, query)));
     }
-    await new Promise((resolve) => setTimeout(resolve, delayMs));
-    if (document.hidden) await new Promise((resolve) => document.addEventListener("visibilitychange", resolve, { once: true }));
+    await sleepUntilVisible(delayMs);
   }
 }
 
-/** @param {AbortSignal} signal */
-async function refreshStatus(signal) {
-  const identity = findElement("#identity");
-  try {
-    /** @type {Status} */
-    const status = await fetchJSON("/v1/status", {}, signal);
-    recordSample(status);
-    const readiness = status.ready ? "ready" : "not_ready";
-    identity.replaceChildren(`${status.realm} / ${status.node} `, renderState(status.leader ? readiness : "no_leader"));
-    return status;
-  } catch (error) {
-    if (!signal.aborted) identity.querySelector(".state")?.replaceWith(renderState("unknown"));
-    throw error;
+/** @param {number} delayMs */
+async function sleepUntilVisible(delayMs) {
+  await new Promise((resolve) => setTimeout(resolve, delayMs));
+  if (document.hidden) await new Promise((resolve) => document.addEventListener("visibilitychange", resolve, { once: true }));
+}
+
+/**
+ * @param {AbortSignal} signal
+ * @returns {Promise<Status>}
+ */
+function fetchStatus(signal) {
+  return fetchJSON("/v1/status", { brief: "true" }, signal);
+}
+
+/** Keeps the state of the node current. A paused node accepts connections, so the requests of a view fail only much later. */
+async function watchNode() {
+  const [identity, silence] = [findElement("#identity"), findElement("#silence")];
+  const markUnknown = () => identity.querySelector(".state")?.replaceWith(renderState("unknown"));
+  for (;;) {
+    const timer = setTimeout(() => {
+      markUnknown();
+      silence.replaceChildren(`The node at ${location.host} has stopped answering. The data below may be out of date.`);
+    }, silenceTimeoutMs);
+    try {
+      const status = await fetchStatus(new AbortController().signal);
+      const readiness = status.ready ? "ready" : "not_ready";
+      identity.replaceChildren(`${status.realm} / ${status.node} `, renderState(status.leader ? readiness : "no_leader"));
+      silence.replaceChildren();
+    } catch {
+      markUnknown();
+    }
+    clearTimeout(timer);
+    await sleepUntilVisible(statusIntervalMs);
   }
 }
 
 /** @param {SubmitEvent} event */
 function applyFilterForm(event) {
+  if (!(event.target instanceof HTMLFormElement) || event.target.dataset.view === undefined) return;
   event.preventDefault();
-  if (!(event.target instanceof HTMLFormElement)) return;
   const query = Object.fromEntries([...new FormData(event.target)].map(([name, value]) => [name, String(value).trim()]));
-  location.hash = formatViewURL(event.target.dataset.view ?? "", query);
+  location.hash = formatViewURL(event.target.dataset.view, query);
 }
 
 // Listeners are on the document because patchNode does not copy those of elements.
 document.addEventListener("submit", applyFilterForm);
+document.addEventListener("click", (event) => handleActionClick(event, (url) => (url ? (location.hash = url) : openView())));
 window.addEventListener("hashchange", openView);
 openView();
+void watchNode();

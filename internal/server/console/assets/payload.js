@@ -32,7 +32,7 @@ export function indentJSON(json) {
     if (token === "}" || token === "]") depth--;
     if (token === "{" || token === "[" || token === ",") result += token + startLine();
     else if (token === "}" || token === "]") result += startLine() + token;
-    else result += token === ":" ? ": " : token;
+    else result += token === ":" ? ": " : decodeEscapes(token);
   }
   return result;
 }
@@ -49,4 +49,18 @@ export function decodeUTF8(bytes) {
 export function formatBytes(base64) {
   const text = decodeUTF8(atob(base64));
   return /\uFFFD|[^\P{Cc}\s]/u.test(text) ? `base64: ${base64}` : text;
+}
+
+/**
+ * Replaces the escapes of visible characters by those characters.
+ * @param {string} json
+ */
+export function decodeEscapes(json) {
+  return json.replace(/(?:\\u[\da-fA-F]{4})+|\\./g, (escapes) => {
+    if (escapes[1] !== "u" || escapes.length === 2) return escapes;
+    const quoteUnit = (/** @type {string} */ unit) => `\\u${unit.charCodeAt(0).toString(16).padStart(4, "0")}`;
+    /** @type {string} */
+    const text = JSON.parse(`"${escapes}"`);
+    return text.replace(/[\p{C}\p{Z}"\\]/gu, (invisible) => invisible.split("").map(quoteUnit).join(""));
+  });
 }

@@ -1,19 +1,17 @@
-// What a node's status says about other realms, and its history since the page was opened.
+// Other realms as the node describes them, and their history since the overview was opened.
 
-import { computeAgeSeconds } from "./api.js";
+import { fetchJSON } from "./api.js";
+import { formatCount, formatDuration } from "./format.js";
 
-const relayedContactTimeoutSeconds = 30;
 const historyMs = 10 * 60_000;
 
-/**
- * @typedef {object} RemoteRealm
- * @property {MirrorStatus} mirror
- * @property {LinkStatus | undefined} link
- * @property {"forked" | "disconnected" | "relayed" | "connected"} state
- * @property {number | undefined} inboundBacklog Undefined without contact, because the realm keeps appending.
- */
+/** @typedef {{inbound_backlog?: number, outbound_backlog?: number, events_per_second: number}} Measurement */
 
-/** @typedef {{timeMs: number, remotes: Map<string, RemoteRealm>}} Sample */
+/**
+ * @typedef {object} Sample
+ * @property {number} timeMs
+ * @property {Map<string, Measurement>} measurements By realm, for the visible page. The key "" has the sum of all realms.
+ */
 
 /**
  * Oldest first.
@@ -21,40 +19,52 @@ const historyMs = 10 * 60_000;
  */
 export let samples = [];
 
-/** @param {Status} status */
-export function recordSample(status) {
+/**
+ * @param {RemoteRealm} remote
+ * @returns {Measurement}
+ */
+export function measureRemote({ inbound_backlog, link, mirror }) {
+  return { inbound_backlog, outbound_backlog: link?.backlog, events_per_second: mirror.events_per_second };
+}
+
+/**
+ * @param {Overview} overview
+ * @param {boolean} hasAllRealms
+ */
+export function recordSample({ remotes, summary }, hasAllRealms) {
   const timeMs = performance.now();
-  const remotes = new Map(listRemoteRealms(status).map((remote) => [remote.mirror.realm, remote]));
-  samples = [...samples.filter((sample) => sample.timeMs > timeMs - historyMs), { timeMs, remotes }];
-}
-
-/** @param {Status} status */
-export function listRealmNames(status) {
-  return [status.realm, ...status.mirrors.map((mirror) => mirror.realm)];
-}
-
-/**
- * @param {Status} status
- * @returns {RemoteRealm[]}
- */
-export function listRemoteRealms(status) {
-  const links = new Map(status.links.map((link) => [link.realm, link]));
-  return status.mirrors.map((mirror) => {
-    const link = links.get(mirror.realm);
-    const state = classifyRemote(mirror, link);
-    const isCurrent = state === "connected" || state === "relayed";
-    return { mirror, link, state, inboundBacklog: isCurrent ? mirror.source_position - mirror.position : undefined };
-  });
+  const measurements = new Map(remotes.map((remote) => [remote.mirror.realm, measureRemote(remote)]));
+  if (hasAllRealms) {
+    const { inbound_backlog, outbound_backlog, events_per_second } = summary;
+    const isKnown = summary.unknown_backlog_count < summary.realm_count;
+    measurements.set("", { inbound_backlog: isKnown ? inbound_backlog : undefined, outbound_backlog, events_per_second });
+  }
+  samples = [...samples.filter((sample) => sample.timeMs > timeMs - historyMs), { timeMs, measurements }];
 }
 
 /**
- * @param {MirrorStatus} mirror
- * @param {LinkStatus | undefined} link
- * @returns {RemoteRealm["state"]}
+ * @param {Query} query Has the parameters realm, search and after.
+ * @param {AbortSignal} signal
+ * @returns {Promise<Overview>}
  */
-function classifyRemote(mirror, link) {
-  if (mirror.fork) return "forked";
-  if (link?.connected) return "connected";
-  if (!mirror.last_contact || computeAgeSeconds(mirror.last_contact) > relayedContactTimeoutSeconds) return "disconnected";
-  return link?.last_contact && Date.parse(mirror.last_contact) <= Date.parse(link.last_contact) ? "disconnected" : "relayed";
+export function fetchOverview({ realm, search, after }, signal) {
+  return fetchJSON("/console/realms", { realm, search, after }, signal);
+}
+
+/** @param {RemoteRealm} remote */
+export function formatRemainingTime(remote) {
+  return remote.drain_seconds === undefined ? "unknown" : formatDuration(remote.drain_seconds);
+}
+
+/**
+ * Returns undefined unless a realm is catching up.
+ * @param {FleetSummary} summary
+ * @param {string} consequence
+ */
+export function describeCatchUp({ slowest, catching_up_count: count }, consequence) {
+  if (!slowest) return undefined;
+  const { realm } = slowest.mirror;
+  const subject = count > 1 ? `${formatCount(count)} realms are catching up` : `${realm} is catching up`;
+  const backlog = `${formatCount(slowest.inbound_backlog ?? 0)} events. Remaining time: ${formatRemainingTime(slowest)}.`;
+  return `${subject}${consequence}. ${count > 1 ? `The slowest is ${realm}. ` : ""}Backlog: ${backlog}`;
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/kolvana/realmlog/internal/log/index"
 	"github.com/kolvana/realmlog/internal/log/indexedlog"
 	"github.com/kolvana/realmlog/internal/log/transfer"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
 	"github.com/kolvana/realmlog/internal/store/machine"
 )
 
@@ -54,6 +55,7 @@ func Open(t T, config machine.Config) *Node {
 	if config.Resources == nil {
 		config.Resources = indexedlog.NewResources(indexedlog.ResourceOptions{ReadConcurrency: 1, Index: index.ResourceOptions{MemtableEvents: 256, NewIDKey: index.IDKey{1}}})
 	}
+	config.RetentionPolicy = model.RetentionPolicy{}
 	opened, err := machine.Open(config)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = opened.Close() })

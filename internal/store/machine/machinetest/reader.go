@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/log/history"
 	"github.com/kolvana/realmlog/internal/store/machine"
 )
 
@@ -27,12 +28,19 @@ type Reader struct {
 	// Selection has no start. Its filter may have a stream prefix and types.
 	Selection  api.ReadEventsRequest
 	UsesCursor bool
+	// TokenFormats, unless it is empty, has the formats of consecutive pages, in a cycle.
+	TokenFormats []api.TokenFormat
+	// ExpandsTokens makes the reader keep a full token beside the compact one, as the Go client does.
+	ExpandsTokens bool
 	// ListBranches returns each log that origin has had, the current one last.
 	ListBranches func(origin string) []Branch
 	// RefusalCount counts the refusals, and ReorderCount the pages for which only the token, and not its cursor, was valid.
 	PageCount, RefusalCount, ReorderCount int
 
 	saved api.EventPage
+	// compactToken is that of the page saved, before expander has replaced it.
+	compactToken api.Token
+	expander     history.Expander
 	// lastEvents has the last received event of each origin.
 	lastEvents map[string]api.Event
 }
@@ -44,21 +52,31 @@ func (r *Reader) isSelected(event api.Event) bool {
 
 // ReadPage reads and checks the next page. It returns ErrViolation, or an error of view other than a refusal.
 func (r *Reader) ReadPage(view *machine.View) (isAtHead bool, err error) {
-	byCursor, request := r.Selection, r.Selection
+	selection := r.Selection
+	selection.Wait = true // A View does not block. It then returns the empty page of an unverified token, as to a subscriber.
+	byCursor, request := selection, selection
 	byCursor.After, request.Token = r.saved.Cursor, r.saved.Token
+	if history.IsCompact(r.saved.Token) {
+		byCursor.History = r.saved.History
+	}
 	page, err := view.ReadEvents(byCursor)
 	isCursorRefused := api.CodeOf(err) == api.CodeFailedPrecondition
 	if !r.UsesCursor {
-		page, err = view.ReadEvents(request)
+		page, err = r.readAfterToken(view, request)
 	}
 	if api.CodeOf(err) == api.CodeFailedPrecondition {
-		err = r.checkRefusal(view, api.AsError(err, api.CodeInternal))
+		err = r.checkRefusal(view, api.AsError(err, api.CodeInternal), isCursorRefused)
 		r.restart()
 		r.RefusalCount++
 		return false, err
 	}
 	if err != nil {
 		return false, err
+	}
+	for _, origin := range page.UnverifiedOrigins {
+		if slices.ContainsFunc(page.Events, func(event api.Event) bool { return strings.HasPrefix(event.Stream, origin+"/") }) {
+			return false, r.newViolation("the page has an event of the unverified origin %s", origin)
+		}
 	}
 	if isCursorRefused {
 		r.ReorderCount++
@@ -73,7 +91,31 @@ func (r *Reader) ReadPage(view *machine.View) (isAtHead bool, err error) {
 	return page.End, nil
 }
 
-func (r *Reader) restart() { r.saved, r.lastEvents = api.EventPage{}, nil }
+func (r *Reader) readAfterToken(view *machine.View, request api.ReadEventsRequest) (api.EventPage, error) {
+	if len(r.TokenFormats) > 0 {
+		request.TokenFormat = r.TokenFormats[r.PageCount%len(r.TokenFormats)]
+	}
+	if !r.ExpandsTokens {
+		return view.ReadEvents(request)
+	}
+	compactRequest := request
+	compactRequest.Token, compactRequest.TokenFormat = r.compactToken, api.TokenCompact
+	page, err := view.ReadEvents(compactRequest)
+	if r.compactToken == "" || api.CodeOf(err) == api.CodeFailedPrecondition {
+		page, err = view.ReadEvents(request)
+	}
+	if err == nil {
+		r.compactToken = page.Token
+		r.expander.ExpandToken(&page)
+	}
+	return page, err
+}
+
+func (r *Reader) restart() {
+	r.saved = api.EventPage{}
+	r.compactToken = ""
+	r.lastEvents = nil
+}
 
 // NoteRestore follows a restore of the answering realm. The bare cursor of one mirrored realm is then
 // unreliable if that origin is replaced too, as docs/guarantees.md states, so such a reader starts again.
@@ -108,8 +150,10 @@ func (r *Reader) receiveEvent(event api.Event) error {
 }
 
 // checkRefusal requires that a refused token has an event that view has lost, and that the error names a range with all such events.
-func (r *Reader) checkRefusal(view *machine.View, refusal *api.Error) error {
-	if r.UsesCursor {
+// A compact token may also be refused with its cursor, and the points that a node derives from it include events that the filter skips.
+func (r *Reader) checkRefusal(view *machine.View, refusal *api.Error, isCursorRefused bool) error {
+	hasSkippedPoints := slices.Contains(r.TokenFormats, api.TokenFull) && !r.Selection.Filter.IsZero()
+	if r.UsesCursor || history.IsCompact(r.saved.Token) && isCursorRefused || hasSkippedPoints {
 		return nil
 	}
 	if refusal.Lost == nil {
@@ -159,6 +203,13 @@ func NewReaders(origin string, pageLimit int, listBranches func(origin string) [
 				readers = append(readers, &Reader{Selection: selection, UsesCursor: usesCursor, ListBranches: listBranches})
 			}
 		}
+	}
+	for _, filter := range []api.Filter{{}, {StreamPrefix: origin + "/sensor-1"}} {
+		selection := api.ReadEventsRequest{Filter: filter, Limit: pageLimit}
+		readers = append(readers,
+			&Reader{Selection: selection, TokenFormats: []api.TokenFormat{api.TokenCompact}, ListBranches: listBranches},
+			&Reader{Selection: selection, TokenFormats: []api.TokenFormat{api.TokenCompact, api.TokenCompact, api.TokenFull}, ListBranches: listBranches},
+			&Reader{Selection: selection, ExpandsTokens: true, ListBranches: listBranches})
 	}
 	return readers
 }

@@ -1,12 +1,13 @@
 // One partition, want or run.
 
+import { fetchPermissions, renderAction, renderActions } from "../actions.js";
 import { fetchBuildList, fetchJSON, formatItemPath, hasErrorCode } from "../api.js";
 import {
+  loadMirrorWarning,
   renderEmptyState,
   renderFields,
   renderHeading,
   renderLink,
-  renderMirrorWarning,
   renderNote,
   renderSection,
   renderState,
@@ -17,6 +18,7 @@ import { extractRealm, formatCount, formatTime } from "../format.js";
 import { decodeUTF8 } from "../payload.js";
 import {
   partitionColumn,
+  renderItemState,
   renderPartitionLink,
   renderRunLink,
   renderWantLink,
@@ -35,9 +37,19 @@ export async function loadPartition(query, status, signal) {
   });
   const { partition: name, output } = partition;
   const owner = extractRealm(name);
+  const allowed = await fetchPermissions(name, signal);
+  const isBuilt = partition.state === "built" || partition.state === "building";
   return [
-    renderHeading(name, renderState(partition.state)),
-    renderMirrorWarning(status, owner),
+    renderHeading(
+      name,
+      renderItemState(partition),
+      renderActions(
+        allowed.want && !isBuilt && renderAction(partition.state === "failed" ? "retry" : "build", name),
+        allowed.backfill && renderAction("backfill", name),
+        allowed.taint && Boolean(partition.run_id) && renderAction("taint", name),
+      ),
+    ),
+    await loadMirrorWarning(status, owner, signal),
     renderFields({
       Realm: owner,
       Job: partition.job,
@@ -110,9 +122,22 @@ function renderInstances(title, instances) {
 export async function loadWant(query, status, signal) {
   /** @type {{want: Want, blockers: Blocker[], blockers_truncated?: boolean}} */
   const { want, blockers, blockers_truncated } = await fetchJSON(`${formatItemPath("wants", query.id)}/why`, {}, signal);
+  const allowed = await fetchPermissions(want.partition, signal);
+  const hasFailed = ["failed", "canceled", "expired"].includes(want.state);
   return [
-    renderHeading(`Want ${want.id}`, renderState(want.state), want.pending_delivery && renderState("pending_delivery")),
-    renderMirrorWarning(status, extractRealm(want.partition)),
+    renderHeading(
+      `Want ${want.id}`,
+      renderItemState(want),
+      renderActions(
+        allowed.want && hasFailed && renderAction("retry", want.partition),
+        allowed.want &&
+          !hasFailed &&
+          want.state !== "satisfied" &&
+          want.realm === status.realm &&
+          renderAction("cancel_want", want.id),
+      ),
+    ),
+    await loadMirrorWarning(status, extractRealm(want.partition), signal),
     renderFields({
       Partition: renderPartitionLink(want),
       Realm: want.realm,
@@ -147,9 +172,18 @@ export async function loadRun(query, status, signal) {
   /** @type {Run} */
   const run = await fetchJSON(path, {}, signal);
   const log = await fetchLog(`${path}/logs`, signal);
+  const allowed = await fetchPermissions(run.partition, signal);
+  const hasFailed = (run.state === "failed" && run.reason !== "missing_inputs") || run.state === "canceled";
   return [
-    renderHeading(`Run ${run.id}`, renderState(run.state)),
-    renderMirrorWarning(status, run.realm),
+    renderHeading(
+      `Run ${run.id}`,
+      renderItemState(run),
+      renderActions(
+        allowed.cancel_run && !run.ended_at && renderAction("cancel_run", run.id),
+        allowed.want && hasFailed && renderAction("retry", run.partition),
+      ),
+    ),
+    await loadMirrorWarning(status, run.realm, signal),
     renderFields({
       Partition: renderPartitionLink(run),
       Wants: createElement(
@@ -159,11 +193,15 @@ export async function loadRun(query, status, signal) {
         run.want_ids_truncated && renderNote("Further wants are omitted."),
       ),
       Job: run.job,
+      "Code version": run.code_version,
+      Sources: run.sources
+        ?.map((source) => source.stream_prefix + (source.time_field ? ` by ${source.time_field}` : ""))
+        .join("\n"),
       Command: createElement("code", {}, JSON.stringify(run.command)),
       Worker: run.worker,
       Attempt: String(run.attempt),
       Reason: run.reason,
-      Message: run.message,
+      Message: run.refusal ?? run.message,
       Scheduled: formatTime(run.scheduled_at),
       Started: formatTime(run.started_at),
       Ended: formatTime(run.ended_at),

@@ -2,25 +2,24 @@
 
 import { fetchJSON, fetchStreamPage, formatItemPath, formatQuery } from "../api.js";
 import {
+  loadMirrorWarning,
+  loadRealmControl,
   renderEmptyState,
   renderFields,
   renderFilterForm,
   renderHeading,
   renderInput,
   renderLink,
-  renderMirrorWarning,
   renderNote,
   renderPager,
   renderPreformatted,
   renderSection,
-  renderSelect,
   renderState,
   renderTable,
 } from "../components.js";
 import { createElement } from "../dom.js";
 import { extractRealm, formatCount, formatTime } from "../format.js";
-import { formatBytes, indentJSON } from "../payload.js";
-import { listRealmNames } from "../remote_realms.js";
+import { decodeEscapes, formatBytes, indentJSON } from "../payload.js";
 
 const previewLength = 200;
 
@@ -39,10 +38,10 @@ export async function loadStreams(query, status, signal) {
     renderHeading("Streams"),
     renderFilterForm(
       "streams",
-      renderSelect("Realm", "realm", listRealmNames(status), realm),
+      await loadRealmControl(status, realm, [], signal),
       renderInput("Name prefix", "prefix", query.prefix),
     ),
-    renderMirrorWarning(status, realm),
+    await loadMirrorWarning(status, realm, signal),
     renderTable(
       [
         { title: "Stream", className: "wrap", render: ({ stream }) => renderLink(stream, "stream", { name: stream }) },
@@ -62,7 +61,7 @@ export async function loadStreams(query, status, signal) {
  */
 export async function loadStream(query, status, signal) {
   const name = query.name ?? "";
-  const page = await fetchStreamPage(name, { direction: "backward", from: query.after, limit: "50" }, signal);
+  const page = await fetchStreamPage(name, { direction: "backward", from: query.after, history: "current", limit: "50" }, signal);
   const oldestVersion = page.events.at(-1)?.version ?? 0;
   return [
     renderHeading(name, page.sealed && renderState("sealed"), renderNote(`Last version ${page.last_version}`)),
@@ -71,7 +70,7 @@ export async function loadStream(query, status, signal) {
       createElement("input", { type: "hidden", name: "name", value: name }),
       renderInput("Backward from version", "after", query.after),
     ),
-    renderMirrorWarning(status, extractRealm(name)),
+    await loadMirrorWarning(status, extractRealm(name), signal),
     renderTable(
       [
         { title: "Version", className: "number", render: (event) => String(event.version) },
@@ -80,7 +79,7 @@ export async function loadStream(query, status, signal) {
         {
           title: "Data",
           className: "preview",
-          render: (event) => truncatePreview(formatPayload(event.data, event.data_base64, String)),
+          render: (event) => truncatePreview(formatPayload(event.data, event.data_base64, decodeEscapes)),
         },
       ],
       page.events,
@@ -92,7 +91,7 @@ export async function loadStream(query, status, signal) {
 
 /** @type {View} */
 export async function loadEvent(query, _status, signal) {
-  const selection = { from: query.version, limit: "1" };
+  const selection = { from: query.version, history: "current", limit: "1" };
   const [event] = (await fetchStreamPage(query.stream, selection, signal)).events;
   if (!event) throw new Error(`Stream ${query.stream} has no version ${query.version}.`);
   return [

@@ -1,0 +1,4 @@
+// Package directorypb is the generated code of the messages of package directory.
+package directorypb
+
+//go:generate go run github.com/bufbuild/buf/cmd/buf@v1.75.0 generate

@@ -1,0 +1,4 @@
+// Package enrollmentpb is the generated code of the messages of package enrollment.
+package enrollmentpb
+
+//go:generate go run github.com/bufbuild/buf/cmd/buf@v1.75.0 generate

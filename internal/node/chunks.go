@@ -1,0 +1,30 @@
+package node
+
+import (
+	"context"
+	"path/filepath"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/chunkstore"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
+	"github.com/kolvana/realmlog/internal/server/service"
+)
+
+// openChunkStore requires the service.
+func (n *node) openChunkStore(peers routedNetwork) {
+	var upstreams []string
+	for _, uplink := range n.config.Uplinks {
+		upstreams = append(upstreams, uplink.Realm)
+	}
+	n.chunkStore = chunkstore.New(chunkstore.Config{
+		Realm: n.config.Realm, Node: n.config.Node, Directory: filepath.Join(n.config.DataDirectory, "outputs"),
+		Log: service.AssumeCurrentHistory(n.service), Peers: peers, Links: n.shipper, Upstreams: upstreams, CountSpareBytes: n.store.CountSpareBytes,
+		IsStandby:   n.config.Realm == n.config.describeFailover().Standby,
+		ListMembers: func() []api.Member { return n.store.Consensus().Status().Members },
+		IsLeader: func() bool {
+			isLeader, _ := n.readLeadership()
+			return isLeader
+		},
+		ReadActiveJobs: func(ctx context.Context) (model.JobSet, error) { return n.orchestrator.ReadActiveJobs(ctx) },
+	})
+}

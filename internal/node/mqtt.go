@@ -1,0 +1,13 @@
+package node
+
+import (
+	"context"
+
+	"github.com/kolvana/realmlog/internal/server/mqttapi"
+)
+
+func (n *node) serveMQTT(ctx context.Context) error {
+	return mqttapi.Serve(ctx, n.wrapProtocolListener(n.listeners.mqtt), mqttapi.Config{
+		Settings: n.config.MQTT, Realm: n.config.Realm, Backend: n.backend, Authority: n.authority,
+	})
+}

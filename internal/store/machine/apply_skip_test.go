@@ -1,0 +1,22 @@
+package machine_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/store/machine"
+)
+
+func TestSkippingAppendWithADeletedEventIsRefusedAndStoresNothing(t *testing.T) {
+	node := openSmallFiles(t, nil, nil)
+	require.Empty(t, tryAppend(node, "site/a", "old", false))
+	page, err := node.View().ReadStream(api.ReadStreamRequest{Stream: "site/a"})
+	require.NoError(t, err)
+	events := []api.NewEvent{page.Events[0].NewEvent, {ID: "new", Type: "Reading"}}
+	command := machine.EncodeAppend([]api.StreamAppend{{Stream: "site/a", ExpectedVersion: api.AnyVersion, SkipDuplicates: true, Events: events}})
+	deleteEverything(t, node)
+	require.Equal(t, api.CodeEventIDExpired, api.CodeOf(node.Commit(command)[0].Err))
+	require.Empty(t, tryAppend(node, "site/a", "new", false))
+}

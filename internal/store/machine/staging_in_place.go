@@ -1,0 +1,47 @@
+package machine
+
+import (
+	"errors"
+	"path/filepath"
+
+	"github.com/kolvana/realmlog/internal/base/vfs"
+)
+
+// StartStagingInPlace is StartStaging for the manifest of this node's own last state. It removes nothing: mirrors
+// keep their placement, and the nodes fetch what they lack of them as they do after the loss of a disk.
+func (m *Machine) StartStagingInPlace(manifest Manifest) (*Staging, error) {
+	if err := m.CheckBackupRealm(manifest); err != nil {
+		return nil, err
+	}
+	s := &Staging{IsFullBackup: true, machine: m, manifest: manifest, ownMark: manifest.OwnMark, hasOwnEvents: true, isInPlace: true}
+	return s, s.runStep(func() (err error) {
+		m.useCheckpoint(manifest.state.deleted)
+		s.logs, err = m.openLogs(&manifest.state)
+		return errors.Join(err, checkReaches(m.realm, m.own, manifest.OwnMark), checkReaches(MergeLogName, m.merge, manifest.MergeMark))
+	})
+}
+
+// ContinueRole makes the new Raft group serve the same role as the one that has written previous.
+func (s *Staging) ContinueRole(previous Manifest) {
+	role := previous.state.role
+	// The index follows that of ResetRoleIndex, and precedes every entry.
+	s.manifest.state.role = roleState{epoch: role.epoch, clearedEpoch: role.clearedEpoch, appliedIndex: 1, isDemoted: role.isDemoted, isRecoveredInPlace: s.isInPlace}
+}
+
+// ResetRoleIndex prepares directory for a new Raft group, in which the index of the last role change has no meaning.
+func ResetRoleIndex(disk vfs.FS, directory string) error {
+	for _, name := range []string{nextRoleFile, roleFile} {
+		manifest, err := readRoleFile(disk, directory, name)
+		if manifest != nil {
+			manifest.state.role.appliedIndex = 0
+			err = vfs.WriteFileAtomic(disk, filepath.Join(directory, name), manifest.Encode())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// IsSuperseded reports whether the realm was fenced.
+func (m Manifest) IsSuperseded() bool { return m.state.supersession != nil }

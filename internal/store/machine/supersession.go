@@ -1,0 +1,131 @@
+package machine
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/bincodec"
+)
+
+const promotionIDPrefix = "promotion-"
+
+// NewPromotionID returns the ID of an incarnation that a promotion starts. The parameter randomID must have no slash.
+func NewPromotionID(randomID string) string { return promotionIDPrefix + randomID }
+
+// IsPromotion reports whether the promotion of a standby has started the incarnation.
+func (i Incarnation) IsPromotion() bool { return strings.HasPrefix(i.ID, promotionIDPrefix) }
+
+// Supersedes reports whether history id is an ancestor that a later promotion has ended.
+func (l Lineage) Supersedes(id api.HistoryID) bool {
+	index := slices.IndexFunc(l, func(incarnation Incarnation) bool { return incarnation.HistoryID() == id })
+	return index >= 0 && slices.ContainsFunc(l[index+1:], Incarnation.IsPromotion)
+}
+
+// Promotion is the latest promotion of an origin that this realm has learned from the origin itself.
+type Promotion struct {
+	Lineage Lineage
+	// Proof is what convinces the superseded data centre. This package does not interpret it.
+	Proof []byte
+}
+
+// IsNewerThan reports whether p should replace known, which may be zero.
+func (p Promotion) IsNewerThan(known Promotion) bool {
+	return slices.ContainsFunc(p.Lineage, Incarnation.IsPromotion) && !known.Lineage.Contains(p.Lineage.HistoryID())
+}
+
+func (p Promotion) encode() []byte {
+	if len(p.Lineage) == 0 {
+		return nil
+	}
+	return p.appendTo(nil)
+}
+
+func (p Promotion) appendTo(buffer []byte) []byte {
+	return bincodec.AppendBytes(p.Lineage.Append(buffer), p.Proof)
+}
+
+func readPromotion(reader *bincodec.Reader) Promotion {
+	return Promotion{Lineage: ReadLineage(reader), Proof: []byte(reader.Text())}
+}
+
+// EncodePromotion returns the command after which the mirror of origin refuses the histories that promotion supersedes.
+func EncodePromotion(origin Origin, promotion Promotion) []byte {
+	return promotion.appendTo(appendOriginHeader([]byte{commandPromotion}, origin.Realm, origin.Generation))
+}
+
+func (b *batch) applyPromotion(origin string, generation uint64, promotion Promotion) {
+	if history, _ := b.editHistory(origin, generation); history != nil && promotion.IsNewerThan(history.Promotion) {
+		history.Promotion = promotion
+	}
+}
+
+// Supersession is the fence of a realm whose standby takes over. Its logs, watermarks and archive no longer change.
+type Supersession struct {
+	// Successor is the lineage of the promoted standby. It is empty from the handover of a planned switch until the promotion is known.
+	Successor Lineage
+}
+
+// Supersession returns the fence of the realm, if it has one.
+func (v *View) Supersession() (Supersession, bool) {
+	if v.state.supersession == nil {
+		return Supersession{}, false
+	}
+	return *v.state.supersession, true
+}
+
+// CheckNotSuperseded returns the refusal of every change in a realm with a Supersession.
+func (v *View) CheckNotSuperseded() error { return v.state.checkNotSuperseded(v.machine.realm) }
+
+func (s *state) checkNotSuperseded(realm string) error {
+	if s.supersession == nil {
+		return nil
+	}
+	return api.Errorf(api.CodeUnavailable, "this data centre is fenced, because its standby takes over realm %q; send the request to the other data centre", realm)
+}
+
+// FindSupersededRange returns the own events that the successor of a fenced realm lacks, if any.
+func (v *View) FindSupersededRange() (lost api.LostRange, found bool) {
+	supersession, _ := v.Supersession()
+	own, err := v.Lineage(v.machine.realm)
+	if len(supersession.Successor) == 0 || err != nil {
+		return lost, false
+	}
+	lost = api.LostRange{Realm: v.machine.realm, First: findSharedEnd(own, supersession.Successor) + 1, Last: v.Position()}
+	return lost, lost.First <= lost.Last
+}
+
+// EncodeSupersession returns the command that fences realm. The proposer must have verified successor, which may be empty.
+func EncodeSupersession(realm string, successor Lineage) []byte {
+	return successor.Append(bincodec.AppendBytes([]byte{commandSupersession}, realm))
+}
+
+// applySupersession ignores a command that was proposed while the nodes served another realm.
+func (b *batch) applySupersession(realm string, successor Lineage) {
+	if known := b.state.supersession; realm == b.realm && (known == nil || len(known.Successor) == 0) {
+		b.state.supersession = &Supersession{Successor: successor}
+	}
+}
+
+// isRefusedWhenSuperseded reports whether a command of kind could add, delete or archive events.
+func isRefusedWhenSuperseded(kind byte) bool {
+	switch kind {
+	case commandAppend, commandSkippingAppend, commandWatermarks, commandPlacedWatermarks, commandClassifiedWatermarks,
+		commandFence, commandResolveFork, commandArchived, commandIdentifiedArchived, commandRelease, commandRetirement,
+		commandFloor, commandMirrorSkip, commandPriority:
+		return true
+	}
+	return false
+}
+
+func (s *Supersession) encode() []byte {
+	if s == nil {
+		return nil
+	}
+	return s.Successor.Append(bincodec.AppendBool(nil, true))
+}
+
+func readSupersession(reader *bincodec.Reader) *Supersession {
+	reader.Bool()
+	return &Supersession{Successor: ReadLineage(reader)}
+}

@@ -1,0 +1,187 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"time"
+
+	"github.com/google/uuid"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/notify"
+	"github.com/kolvana/realmlog/internal/base/vfs"
+	"github.com/kolvana/realmlog/internal/store/discarded"
+	"github.com/kolvana/realmlog/internal/store/machine"
+	"github.com/kolvana/realmlog/internal/store/restoreplan"
+)
+
+const (
+	// handoverTimeout bounds the catch-up with a primary that stays linked, and then its handover.
+	handoverTimeout      = 30 * time.Second
+	handoverPollInterval = 50 * time.Millisecond
+	demotionPollInterval = 250 * time.Millisecond
+	// commitBroadcastDelay covers one heartbeat. A follower that misses it learns of the commit after the next election.
+	commitBroadcastDelay = 200 * time.Millisecond
+)
+
+// ErrRoleChanged ends a store whose nodes serve another realm. The next Open needs the result of ReadServedRealm.
+var ErrRoleChanged = machine.ErrRoleChanged
+
+// Roles names the two realms that the nodes can serve. It is zero without a standby.
+type Roles struct {
+	Primary, Standby string
+	// Initial is the one that the nodes were founded as.
+	Initial string
+}
+
+// ReadServedRealm returns the Config.Realm for dataDirectory: that of its latest promotion or demotion, or else initialRealm.
+func ReadServedRealm(disk vfs.FS, dataDirectory, initialRealm string) (string, error) {
+	return machine.ReadServedRealm(disk, filepath.Join(dataDirectory, storeDirectory), initialRealm)
+}
+
+// CanContinue reports, after Run has returned ErrRoleChanged, whether the next Open in this process may set consensus.Config.IsContinued.
+func (s *Store) CanContinue() bool { return s.canContinue.Load() }
+
+// prepareRestart follows the Raft entry that changes the role. It lets the leader announce that commit, and the proposer send its answer.
+func (s *Store) prepareRestart() {
+	_ = notify.Sleep(s.lifetime, commitBroadcastDelay)
+	s.canContinue.Store(s.consensus.Status().Confirmed && s.checkFiles() == nil)
+}
+
+// Primary is the realm that a standby mirrors.
+type Primary interface {
+	IsPrimaryLinked() bool
+	// AwaitCatchUp returns nil once the standby has the events that the primary has now.
+	AwaitCatchUp(ctx context.Context) error
+	// RequestHandover ends the history of the primary, and returns its final position once the standby has all its events.
+	RequestHandover(ctx context.Context) (api.Position, error)
+}
+
+// Promote is api.Maintenance.Promote. After a successful commit the store ends with ErrRoleChanged.
+func (s *Store) Promote(ctx context.Context, request api.PromoteRequest, primary Primary) (api.Promotion, error) {
+	roles := s.config.Roles
+	switch {
+	case request.Force && request.Planned:
+		return api.Promotion{}, api.Errorf(api.CodeInvalidArgument, "force and planned exclude each other")
+	case s.config.Realm == roles.Primary:
+		return s.describeCompletedPromotion(ctx)
+	case s.config.Realm != roles.Standby:
+		return api.Promotion{}, api.Errorf(api.CodeFailedPrecondition, "realm %q is not a standby: the configuration of node %s has no failover", s.config.Realm, s.config.Node)
+	}
+	// A refusal must precede the handover, which stops the primary.
+	planned, err := s.planPromotion(ctx, request.Force)
+	planned.IsLossless = !request.Force && primary.IsPrimaryLinked()
+	if err == nil && request.Planned && !planned.IsLossless {
+		err = api.Errorf(api.CodeFailedPrecondition, "a planned switch needs a working link to realm %q", roles.Primary)
+	}
+	if err != nil || request.DryRun {
+		return planned, err
+	}
+	change := machine.RoleChange{Realm: roles.Primary, IncarnationID: machine.NewPromotionID(uuid.NewString())}
+	if planned.IsLossless {
+		change.FinalPosition, err = awaitHandover(ctx, primary, roles.Primary)
+		if err != nil && (request.Planned || primary.IsPrimaryLinked() || ctx.Err() != nil) {
+			return api.Promotion{}, api.Errorf(api.CodeFailedPrecondition, "nothing is promoted, and --force would accept the loss of the latest events; %v", err)
+		}
+		if planned, err = s.planPromotion(ctx, request.Force); err != nil {
+			return api.Promotion{}, err
+		}
+	}
+	planned.ID, planned.IsLossless = change.IncarnationID, change.FinalPosition == planned.ParentPosition
+	slog.Warn("promoting the standby", "incarnation", planned.ID, "parent_position", planned.ParentPosition, "is_lossless", planned.IsLossless)
+	return planned, s.commit(ctx, s.machine.View().EncodeRoleChange(change))
+}
+
+// awaitHandover fences primary, which serves realm, only after a catch-up, so that its appends do not pause for the standby's backlog.
+func awaitHandover(ctx context.Context, primary Primary, realm string) (finalPosition api.Position, _ error) {
+	if err := repeatWhileLinked(ctx, primary, primary.AwaitCatchUp); err != nil {
+		return 0, fmt.Errorf("the standby has not caught up, so this request has not fenced realm %q: %w", realm, err)
+	}
+	err := repeatWhileLinked(ctx, primary, func(ctx context.Context) (err error) {
+		finalPosition, err = primary.RequestHandover(ctx)
+		return err
+	})
+	if err != nil {
+		return 0, fmt.Errorf("realm %q may refuse appends until the request is repeated: %w", realm, err)
+	}
+	return finalPosition, nil
+}
+
+// repeatWhileLinked calls step until it succeeds, primary is not linked, or handoverTimeout has passed.
+func repeatWhileLinked(ctx context.Context, primary Primary, step func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
+	defer cancel()
+	go func() {
+		for primary.IsPrimaryLinked() && ctx.Err() == nil {
+			_ = notify.Sleep(ctx, handoverPollInterval)
+		}
+		cancel()
+	}()
+	for {
+		if err := step(ctx); err == nil || notify.Sleep(ctx, handoverPollInterval) != nil {
+			return err
+		}
+	}
+}
+
+func (s *Store) planPromotion(ctx context.Context, isForced bool) (planned api.Promotion, err error) {
+	realm := s.config.Roles.Primary
+	err = s.readOnce(ctx, false, func(view *machine.View) error {
+		if err := view.CheckPromotion(realm, isForced); err != nil {
+			return err
+		}
+		source, omitted := view.DescribePromotion(realm)
+		plan, err := restoreplan.PlanRestore(restoreplan.Request{Named: source, AcceptsLoss: func(string) bool { return false }})
+		if err != nil {
+			return err
+		}
+		planned = api.Promotion{Realm: realm, ParentPosition: source.Own.End.Position, Logs: plan.Logs, Omitted: omitted}
+		planned.ParentTime, err = view.ReadCommitTime(realm, planned.ParentPosition)
+		return err
+	})
+	return planned, err
+}
+
+// describeCompletedPromotion makes a repeated request succeed.
+func (s *Store) describeCompletedPromotion(ctx context.Context) (completed api.Promotion, err error) {
+	err = s.readOnce(ctx, false, func(view *machine.View) (err error) {
+		if !view.HasChangedRole() || view.CheckNotSuperseded() != nil {
+			return api.Errorf(api.CodeFailedPrecondition, "node %s belongs to realm %q; send the request to a node of its standby, realm %q", s.config.Node, s.config.Realm, s.config.Roles.Standby)
+		}
+		completed, err = view.DescribeLatestHistory()
+		return err
+	})
+	completed.IsComplete = err == nil
+	return completed, err
+}
+
+// runDemotion makes the nodes the standby once they know that the standby has been promoted.
+func (s *Store) runDemotion(ctx context.Context) error {
+	for s.config.Realm == s.config.Roles.Primary && notify.SleepUntilTick(ctx, demotionPollInterval) == nil {
+		view := s.machine.View()
+		if supersession, _ := view.Supersession(); len(supersession.Successor) == 0 || s.consensus.Status().State != api.StateLeader {
+			continue
+		}
+		err := s.demote(ctx, view)
+		if err == nil || ctx.Err() != nil {
+			break
+		}
+		slog.Warn("cannot become the standby yet; retrying", "error", err)
+		_ = notify.Sleep(ctx, failoverTimeout)
+	}
+	return nil
+}
+
+func (s *Store) demote(ctx context.Context, view *machine.View) error {
+	if lost, isLost := view.FindSupersededRange(); isLost && view.HasDeletedEvents() {
+		// No mirror will have these events.
+		appends := discarded.ReadLog(s.OwnLog().EventLog(), lost.First-1)
+		if err := s.discarded.WriteSet(discarded.NewSet(discarded.KindCommitted), appends); err != nil {
+			return fmt.Errorf("keep positions %d to %d: %w", lost.First, lost.Last, err)
+		}
+	}
+	slog.Warn("becoming the standby of the promoted data centre", "realm", s.config.Roles.Standby)
+	return s.commit(ctx, view.EncodeRoleChange(machine.RoleChange{Realm: s.config.Roles.Standby, IncarnationID: uuid.NewString(), IsDemotion: true}))
+}

@@ -1,0 +1,109 @@
+package kafka
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+	"github.com/twmb/franz-go/pkg/sasl/plain"
+
+	"github.com/kolvana/realmlog/internal/auth/certs"
+	"github.com/kolvana/realmlog/internal/server/access"
+	"github.com/kolvana/realmlog/test/harness"
+)
+
+func (f fixture) newTLSConfig() *tls.Config {
+	authority, err := os.ReadFile(f.Certificates().AdminLogin().CA)
+	require.NoError(f.t, err)
+	config := &tls.Config{RootCAs: x509.NewCertPool(), MinVersion: tls.VersionTLS12}
+	require.True(f.t, config.RootCAs.AppendCertsFromPEM(authority))
+	return config
+}
+
+func (f fixture) newLogin(user, password string) []kgo.Opt {
+	return []kgo.Opt{kgo.DialTLSConfig(f.newTLSConfig()), kgo.SASL(plain.Auth{User: user, Pass: password}.AsMechanism())}
+}
+
+// addUser returns the token of a user once the node accepts it.
+func (f fixture) addUser(name string, grants ...string) string {
+	path := filepath.Join(f.t.TempDir(), "token")
+	arguments := []string{"user", "add", name, "--file", f.Certificates().UsersPath(), "--write-token", path}
+	for _, grant := range grants {
+		arguments = append(arguments, "--grant", grant)
+	}
+	require.Zero(f.t, harness.RunCommand(f.t, arguments...).ExitCode)
+	content, err := os.ReadFile(path)
+	require.NoError(f.t, err)
+	token := strings.TrimSpace(string(content))
+	harness.WaitUntil(f.t, func(context.Context) error { return f.requestMetadata(f.newLogin(access.TokenUser, token)...) })
+	return token
+}
+
+// requestMetadata makes one attempt on a new connection.
+func (f fixture) requestMetadata(options ...kgo.Opt) error {
+	client := f.connectConsumer(append(options, kgo.RequestRetries(0))...)
+	defer client.Close()
+	_, err := client.SeedBrokers()[0].Request(f.newContext(), kmsg.NewPtrMetadataRequest())
+	return err
+}
+
+func TestUsersAndGrantsApply(t *testing.T) {
+	local := startFleet(t, harness.Options{Shape: harness.Shape{Sites: 1, Nodes: 1, HQNodes: 1}, TLS: true})
+	local.appendEvents("hq/orders/a", "own", 2)
+	local.appendEvents("site-01/orders/secret", "secret", 2)
+	granted := local.appendEvents("site-01/orders/open", "open", 2)
+	token := local.addUser("reader", "read:site-01/orders/open", "read:hq/consumer/kafka/mine", "append:hq/consumer/kafka/mine")
+
+	t.Run("logins", func(t *testing.T) {
+		f := local.withTest(t)
+		password, err := os.ReadFile(f.Certificates().PasswordPath())
+		require.NoError(t, err)
+		require.NoError(t, f.requestMetadata(f.newLogin("admin", strings.TrimSpace(string(password)))...))
+		require.ErrorIs(t, f.requestMetadata(f.newLogin("admin", "wrong")...), kerr.SaslAuthenticationFailed)
+		require.Error(t, f.requestMetadata(kgo.DialTLSConfig(f.newTLSConfig())))
+		require.Error(t, f.requestMetadata())
+
+		files, err := f.Certificates().IssueCertificate(certs.Subject{Kind: certs.KindNode, Realm: "hq", Name: "tool"}, "localhost")
+		require.NoError(t, err)
+		certificate, err := tls.LoadX509KeyPair(files.Certificate, files.Key)
+		require.NoError(t, err)
+		config := f.newTLSConfig()
+		config.Certificates = []tls.Certificate{certificate}
+		require.NoError(t, f.requestMetadata(kgo.DialTLSConfig(config)))
+	})
+	t.Run("kcat", func(t *testing.T) {
+		output := local.withTest(t).runKcat("-X", "security.protocol=SASL_SSL", "-X", "sasl.mechanism=PLAIN", "-X", "sasl.username="+access.TokenUser,
+			"-X", "sasl.password="+token, "-X", "ssl.ca.location="+local.Certificates().AdminLogin().CA, "-C", "-t", allTopic, "-c", "2", "-f", "%s\n")
+		require.Equal(t, "\"open-0\"\n\"open-1\"\n", output)
+	})
+	t.Run("grants", func(t *testing.T) {
+		f := local.withTest(t)
+		login := f.newLogin(access.TokenUser, token)
+		member := f.joinGroup("mine", allTopic, login...)
+		records := f.pollRecords(member, len(granted))
+		require.Equal(t, granted, listIDs(records))
+		require.NoError(t, member.CommitRecords(f.newContext(), records...))
+		require.ErrorIs(t, f.commitOffset(f.connectConsumer(login...), "other", 1, 0), kerr.GroupAuthorizationFailed)
+		writer := f.newLogin(access.TokenUser, f.addUser("writer", "append"))
+		f.requireRefusal(f.connectConsumer(append(writer, kgo.ConsumeTopics(allTopic))...), kerr.TopicAuthorizationFailed)
+	})
+	t.Run("a removed user loses its connection", func(t *testing.T) {
+		f := local.withTest(t)
+		broker := f.connectConsumer(f.newLogin(access.TokenUser, token)...).SeedBrokers()[0]
+		_, err := broker.Request(f.newContext(), kmsg.NewPtrMetadataRequest())
+		require.NoError(t, err)
+		require.Zero(t, harness.RunCommand(t, "user", "remove", "reader", "--yes", "--file", f.Certificates().UsersPath()).ExitCode)
+		require.Eventually(t, func() bool {
+			_, err := broker.Request(t.Context(), kmsg.NewPtrMetadataRequest())
+			return err != nil
+		}, harness.Timeout, pollInterval)
+	})
+}
