@@ -108,5 +108,5 @@ filtered page of history after 500 events, and a read leaves one core free. The 
 - **Feedback.** The leader lowers the limit of all voters while over 2% of its commits take 1.65 times their usual p98, or 1.35 times
   and 20 ms. A new leader uses 20 ms. It measures the usual p98 again at an eighth of the limit, and after 10 s if it has none or that measurement raised it.
   Storage nodes keep the full limit, and so do followers until the realm has format version 2.
-- **Disk.** A node writes back 256 KiB of its mirrors at a time, so a disk that takes 5 ms for that limits it to 50 MB/s.
+- **Disk.** A voter writes back 256 KiB of its mirrors at a time, so a disk that takes 5 ms for that limits it to 50 MB/s. A storage node writes 4 MiB.
   It keeps only the last 512 MiB of a fast backlog in the page cache.

@@ -16,7 +16,7 @@ The status that it reads for the job's endpoint already has that position. A rea
 The first version read the cache only after `events_deleted`. But a stalled uplink gives `unavailable`, which the worker retries, so the cache is now read first.
 A copy in another stream would serve every worker, but an earlier release would keep that stream for ever (by reading).
 
-**Still open.** The store does not keep the output again (`TestKnownIssueDeletedOutputIsKeptAgainOnceARunHasReadIt`). A worker that has not read it, or has evicted it, needs the uplink,
+**Replaced** by [copies in the store](retention-of-outputs-and-messages.md). The store did not keep the output again. A worker that has not read it, or has evicted it, needs the uplink,
 and so does a client. Taint the input once before the next cut; the new output stays local while runs read it.
 
 **Tests.** `deleted_outputs_test.go` in `internal/orchestrator/worker`. On real processes, the tester's script built 0 of 20 forecasts during the cut with 2644ca7, and passes with the fix.

@@ -15,6 +15,12 @@ A replay with `since` already uses that time, so the adapter now asks one for th
 
 Cost: up to four pages of a replay, only for a read that would have failed. Busy streams whose names start with that of the stream can exhaust those, and the read is then refused as before.
 
+## A readable deleted event
+
+The search for the first visible version passes over unreachable events, so its result is only a lower bound. A read from that bound returned an expired event whose block was still cached.
+Each event's own time now decides, and the search only saves reads. Failing whenever the search meets a deleted event would also refuse backward reads that never reach one.
+`TestMaxAgeHidesADeletedEventThatIsStillReadable` failed before.
+
 ## Still open
 
 A restarted node that cannot reach its archive refuses a mirrored stream without local metadata. That may be in the deleted prefix, and assuming none would return hidden events.

@@ -108,7 +108,7 @@ A transfer starts with the full share, so that a short backlog gains. An uncappe
 
 At 50 Mbit/s the receiver first read 256 KiB at a time, and granted no credit while it unpacked them. Reading 16 KiB raised the
 utilization from 95, 92 and 74% to 97, 96 and 94%. Only the rows for 50 Mbit/s above include that change. Under a third of the blocks
-are packed at that rate. Several models on several cores would raise that share; they were not built.
+are packed at that rate. Several models on several cores [came later](parallel-packing.md).
 
 ## Filtered exports
 

@@ -45,3 +45,20 @@ hidden tab sends nothing.
 Taking the grid's names from the newest 150 wants lost the hourly rollups once faster jobs had filled that window, and a prefix
 showed the oldest 36. The store lists streams only in ascending order. A backward listing would have touched the index, remote
 segments and the checkpoint, so the console searches instead: it lists 500 names, and where that is not all, descends by one character.
+
+## Actions and the overview of 3,000 sites
+
+The actions call the public API, so grants, the audit trail and the refusal of other origins apply without further code. `/console/permissions` evaluates
+the same rules, only to hide buttons. A backfill or taint can be confirmed only after its dry run, and any edit requires another.
+
+Every view used to fetch the whole status: 1.5 MB every 2 s with 3,000 sites, and that without the sites' releases. The node now ranks and sums the realms, and sends one page of 50 kB.
+The answer took 0.10 to 0.38 s in nine requests at a load average above 100, and up to 1.2 s while the sites were connecting. The old one took 0.07 to 0.34 s, so the gain is in bytes, not in the node's time.
+
+The grid read the newest 1,000 local wants, which after one operation all belong to the last sites. It now reads those of each of its 50 realms.
+
+The screenshots showed that the test for phones had always run at 1,280 pixels, because the default window size followed its option.
+Headless Chromium makes a window at least 500 pixels wide.
+
+## Behavior in rare cases
+
+- The grid shows 50 sites per page and 36 partitions. One without a record is `unknown` while its mirror is behind, and `blocked` if its want is among the realm's last 50 failures.

@@ -67,3 +67,9 @@ Nine deliberate faults each made the tests fail: a release before the acknowledg
 check, no epoch check, keeping the cursor for a new origin, delivering the group's own events, ignoring a clock step, ignoring the tokens in the
 example's database, and treating a failed read as a new group. That last run reported no failed assertion, only a failed package.
 A 60 s soak with 82 faults, in which members were also replaced at random, delivered 1,285 pages without a violation.
+
+## Behavior in rare cases
+
+- A `--since` that is over a minute earlier than the group's is refused.
+- A member's shards move no sooner than a quarter of a lease timeout after it received a page.
+- Consumers and groups save their progress past skipped events about once a minute; a named consumer does so from 16 events on.

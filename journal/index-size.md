@@ -121,3 +121,27 @@ Such an event is a block by itself, with 165 B besides its data: 81 for the fram
 version, stream and type, 19 for the ID, and 16 for lengths. Log positions and versions with more digits add a few bytes. The goal of 32 B is out of
 reach for any block that can be verified, because the ID and one hash are 48 B. Omitting the first hash on the wire, which the receiver
 knows, would save 0.003% of the bytes for a new transfer version. It was not built.
+
+## The resulting layout
+
+A run is an array of 2 KiB pages. Each page but the last ends with a checksum that also covers its page number, `FIRST`
+and the chain hash. Mirrors have only the first and the last section.
+
+| Section | Content |
+| --- | --- |
+| Posting lists | A B+ tree with the root last, ordered by key and position. A key is `s` and a stream, or `t` and an event type. |
+| Block table | The last position of each block of the log within the run, as 8-byte words, 255 to a page. |
+| Event IDs | One key per event, ascending: 38 bits of the SipHash-2-4 of the stream's length in one byte, the stream and the canonical ID, then the index of the event's block, in as many bits as the table needs. |
+| Fences | The first key of each page of event IDs, as a word with 26 bits for the block. |
+| ID filter, stream filter | Split-block Bloom filters with blocks of 64 bytes. A run of more than 50,331,648 events has no ID filter. |
+| Footer | An envelope of version 2: the mark at `LAST`; the counts of events, tree pages, streams and stream filter blocks; the common prefix of the streams; the counts of blocks and ID pages; the hash key of 16 bytes, which is also XORed into the mark's hash. |
+
+A page of event IDs has its first key in 8 bytes, then the deltas between keys in slots of one width. The width is the fewest
+bytes, at least 4, that hold twice the run's mean delta. A slot with all bits set adds to the next delta, and also pads the page.
+
+Each node draws a random hash key for its own log, so that no client can choose IDs that collide. A run without IDs has a key of zeros.
+Runs with IDs but without a key, of version 1 or 2, are rebuilt when the node starts. An earlier release likewise rebuilds the runs that have a key.
+
+A tree entry is a prefix-compressed key, the first position relative to `FIRST`, the first version, and a value. In an
+interior page the value is a child's page number. In a leaf it is a **chunk** of a posting list: the event count and
+the seal flag, then, unless the positions are consecutive, the distance to the last one and up to 192 bytes of deltas.

@@ -50,3 +50,9 @@ Reading 10 links through the Node client took a median of 4.0 ms (`$ce-`) and 38
 
 The Node suite found one bug: 5 checkpoints for 384 events at an interval of 64. Each interval had started at the end of a page, which lost the remainder.
 A first test that retention keeps metadata, an assertion in a randomized test, also passed without the rule. A direct test replaced it.
+
+## Behavior in rare cases
+
+- A read of a stream ends with its last position if the client sets compatibility 1. A checkpoint is sent after a page, so it can exceed the requested interval.
+- A node with a full disk answers `Unavailable`, so that the client selects another. `ResourceExhausted` with `disk_full` comes only from the leader, or from another realm.
+- Without a read grant, a wrong expected revision reports 2^63 - 1 as the current one.

@@ -85,3 +85,10 @@ waits for the longest copy on any reachable node, which bounds every such choice
 A first process test delayed the learner by 300 ms under load, and passed without the handshake too, probably because the learner caught up before its promotion was listed.
 The present one stalls the learner's links on one large event, which races with the promotion. Without the handshake, three equal attempts failed
 6 of 6 runs, but 1 of 5 on a busier host. With three sync delays on the learner it failed 10 of 10.
+
+## Which node accepts a link
+
+The link moves when either of its nodes fails, pauses or loses its majority. For 10 s it also avoids a node whose disk
+has stalled or whose received events reach no peer. A node that exchanges no reports with a majority, or cannot write some mirror, accepts a link only if no other node has one. In the second case it gives up only the link of that mirror.
+It accepts one once a realm has dialed it in vain for 4 s, and asks every 30 s for a move to another node.
+One report a second has 2,000 bytes, so a path that loses packets of that size counts as down. It has 9,000 bytes for 15 s once a placed mirror has stalled for 5 s.

@@ -44,3 +44,23 @@ and a path that gets shorter keeps its old window until the periodic calibration
 9.2–11.1 million events/s with checksums only, and 1.24–1.34 million with chain verification, which runs on the
 receiver's one goroutine. Each block has its previous hash, so verification could run in parallel if a single origin
 ever needs more.
+
+## The resulting messages
+
+| Kind | From | Body |
+| --- | --- | --- |
+| 1 request | receiver | Version, log name, anchor mark, first position, last position, and optionally a subscriber ID, a fingerprint and two flags |
+| 2 credit | receiver | The total count of bytes that the sender may send; initially 1,027 |
+| 3 batch | sender | The source's end, and the length (4 bytes) of the blocks or the fragment that follow the message |
+| 4 mark | sender | The source's mark at its end or at the anchor, whichever is lower, if that is not the anchor |
+| 5 failure | sender | An error text; the transfer ends |
+| 6 filtered batch, 7 fingerprint | sender | As 3 and 4, for a [filtered copy](../docs/internals/formats.md#filtered-copies) |
+| 8 share | receiver | How many of 16 blocks the sender may pack; initially 0. |
+| 9 packed batch, 10 packed filtered batch | sender | As 3 and 6, for one [packed block](../docs/internals/formats.md#packed-blocks) |
+| 11 resume | receiver | Before the request: the length and SHA-256 of the start of a block that an earlier transfer left incomplete. Needs format version 3 |
+| 12 resumed | sender | Empty. The first batch starts with those bytes, and omits them |
+| 13 tail delay | receiver | The least pause in milliseconds after a batch that reaches the source's end, at most 2,000. Needs format version 3 |
+| 14 lane limit | receiver | How many models the sender may use, at most 4. Precedes the first share, and selects `linkcodec`. Needs format version 3 |
+| 15 lane | sender | The model of the next packed batches, and how many models stay in use; initially 0 and 1 |
+
+Credit is kept at about 1.5 bandwidth-delay products, or 5 while packets arrive out of order.

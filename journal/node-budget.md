@@ -104,3 +104,28 @@ Without the second, the excess would wait on the follower, where the same 5 s ap
 | With both, and the table | 2,558 in 45 s | 0 | 189 | 0 | 911 |
 
 These runs are too short for a second refusal, so they show only that its cause is gone. The rate was 13% lower, and the further changes of node were not examined.
+
+## The resulting reservations
+
+| Class | Reservation | Guaranteed; maximum with 2 GiB, MiB | Without room |
+| --- | --- | --- | --- |
+| `connection` | 40 KiB | 32; 192 | The connection is closed |
+| `call` | 16 KiB, which covers 4 KiB each of request and gRPC metadata; further metadata; a KurrentDB filter's compiled expression | 32; 256 | `overloaded` |
+| `small_request`, up to 256 KiB | Twice its size | 16; 96 | It waits |
+| `large_request` | Twice its size, until it is answered; the class shrinks if that takes 1.5 s | 48; 64 | It waits |
+| `waiting_request` | Its flow control window | 16; 128 | `overloaded`; if a stream waits to send answers, its connection is closed |
+| `result` of an `AppendStream` | 512 bytes from the 17th unsent one | 16; 32 | The stream waits |
+| `forward` to another realm | Its size, at least 64 KiB | 16; 128 | `overloaded` |
+| `read` | A page, build list, output or run log, until it is sent | 32; 256 | It waits. Small pages do not: they share an overdraft of 16 MiB, each below 1/32 of what is left. Larger single reads may have 4 MiB of it, as shorter pages, while 4 MiB stay unused |
+| `replay` | The same for bulk replays | 16; 128 | It waits |
+
+- **Clients.** A Go client has one connection and two calls, and one more call per subscription. So a 2 GiB node holds 4,900, and
+  a realm 14,000 with two of five nodes down. More memory raises mainly the first two classes.
+- **Fairness.** Waiting clients take turns. Where a class refuses, one client or realm gets at most half of what the others leave.
+- **Waiting.** An `AppendStream` waits without a limit. Any other request is `overloaded` after 5 s.
+- **Clients that do not read.** From a quarter of `read` unsent, pages are cut after 1 MiB, and those of subscriptions after 32 KiB.
+  If others wait while three quarters of a class are unsent, the node closes the connection with the oldest unsent bytes, once
+  those are a second old. Within the older half of the class, it spares those whose sockets send as fast as their links allow. The Go client resumes its calls.
+- **Windows.** A gRPC call can send 1 MiB ahead on 32 connections of a node, and 64 KiB on any further one. There, a burst above 64 KiB takes
+  one more round trip. A window counts while its call waits, or has ended with unsent answers.
+- **Socket buffers** are measured each second. Above their limit, the longest stalled connections are closed.

@@ -129,3 +129,17 @@ that test, with a sync delay of 1 s, the race detector and a loaded host:
 | --- | --- | --- | --- |
 | No bound | 38, 33, 51, 40 | 248, 255, 192, 167 | 14, 12, 57, 93 |
 | At most 4 s | 49, 33, 43, 39 | 251, 267, 257, 261 | 0, 0, 0, 0 |
+
+## The resulting thresholds
+
+After a timeout or `overloaded`, the Go client halves its appends in progress for that realm, and raises the count with each answer.
+The others wait in the client, at most 2,048 for a second after a refusal. One whose context ends there is never sent.
+
+A node queues a burst, but refuses earlier once every append has exceeded its *latency target* for twice that target and at least 0.2 s.
+The target is twice the usual latency plus 40 ms, and at most 4 s. The node then admits what it can commit within the target, and at least
+128 appends, or 2,048 that total under 4 MiB. An `AppendStream` whose `queue_delay_ms` exceeds 40 gets about 1,024 in progress.
+
+- Heartbeats, other small events of runs and workers, and the scheduler's decisions come first. They may exceed the node's limits by half.
+- An `AppendStream` with at most four small appends in progress may exceed them by a quarter.
+- An append that has waited behind a stall is refused as `unavailable` if its connection has closed, or its gRPC deadline or `timeout_ms` has passed.
+- After refusing an HTTP body of 256 KiB or more, a node discards the rest for up to 2 s and closes the connection.

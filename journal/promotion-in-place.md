@@ -1,0 +1,62 @@
+# Promotion and recovery in place
+
+## Problem
+
+A standby could only be the source of a restore onto empty nodes, which copies every log to every node. A realm without a majority needed a salvage of each
+survivor, a choice among the files, and room for the file beside the old and the new logs.
+
+## Promotion
+
+**Invariant.** The role changes at one Raft entry. No node applies a later entry under the earlier name.
+
+| Option | Verdict |
+| --- | --- |
+| Rename the directories, then bootstrap a new Raft group as a restore does | Not built. A bootstrap needs every member and drops the placement, and a node that was down would never learn of it |
+| Change the realm's name in running components | Not built. Listeners, certificates, links and the scheduler all take the name at their start |
+| Keep the Raft group; one entry ends the machine, and the node restarts in its process | Built. The same entry, reversed, demotes the old headquarters |
+
+A node stores the state after the entry, with its Raft index, and that file replaces every earlier checkpoint and entry. The first idea was to let the WAL's checkpoint record the role.
+But a lagging node receives the entry and later ones in one call, and cannot checkpoint between them. A node that misses the entry stores the first later snapshot in the same way,
+so the peer port accepts both realm names. Commands that other nodes proposed before they applied the entry still commit after it, and are refused there.
+
+The first version took 12.0 s with one of three standby nodes down, against 0.3 s with all. Two causes cost 5 s each:
+
+- The leader stopped before it had announced the commit, so the follower restarted only after the next election. It now waits 200 ms.
+- Each restart waited for the absent node, in case its own disk had been rolled back. A node that its own process has just stopped cannot have been, so a majority suffices.
+
+With both changes it took 0.37 s with two of five down. Their gains were not timed separately.
+
+The standby indexes the event IDs of its mirror of headquarters, because the own log would otherwise rebuild that index when it opens. From `promote` to the first append, with three nodes and one run each on a
+machine with a load of over 150: 1.3 s with 10,000 own events, and 0.6 s with 3 million.
+
+## What continues
+
+| Question | Choice |
+| --- | --- |
+| The merged order | It starts again, as after a restore from a mirror. The standby's own order differs from that of headquarters, so it would keep no cursor either. Mirroring the merge log would keep compact tokens, and was not built |
+| A consumer that restarts after a loss | It states its progress. Its lost saves are exactly the evidence of what it has received |
+| A consumer without a filter | Its token had a point at its own lost save, which it never received. The client now keeps that point at the last delivered event |
+| A client of a node that has changed its realm | It names its realm in each call. Without that, gRPC reconnected unnoticed, and 4 of 5 test runs got `not_found` for a want from the new standby |
+| A group | It needs no reset: a kept record follows every own event that it covers |
+| The archive | The first upload inherits each catalog whose chain hash the local log has. It takes no pieces, which a partitioned headquarters may still delete |
+| A headquarters with deleted events | It becomes an empty standby, because a standby has no archive to read from |
+
+## Found by operating it
+
+| Observation | Change |
+| --- | --- |
+| A planned switch fenced headquarters first, so appends paused for the standby's whole backlog, and beyond the command's failure | The standby first commits the ends that headquarters offers at the request |
+| The lost headquarters was rebuilt from its own files with `init`. It became a second `hq` that no lineage supersedes, and all three sites linked to it after a cut | `init` asks the other data centre. Fencing an unrelated history was not built: a returning data centre could then fence a deliberate restore |
+| A prompt said that nothing is lost, and the link failed before the answer | A confirmed lossless plan implies `--planned` |
+| Kafka partitions follow the order of the mirrors, which differs at the standby, so every offset of a site is refused | Open. The numbers would have to be events of the own log |
+
+## Recovery
+
+A recovery replaces only the Raft group. The survivor that has applied the most stages its own logs through the restore planner, and the one with the latest term supplies the uncommitted appends.
+The placement stays, so lost segments are fetched as after any loss of three disks. Salvaging to a file first was not built: it needs the budget three times on a site's disk.
+
+Members that do not run are removed, because the survivors could not elect a leader with them. A placed mirror whose nodes were removed never advanced again, so those must run. Empty replacements would join the old group again while others still have it, so a node that has left joins only by a bootstrap.
+
+## Tests
+
+Three role changes are repeated with a power loss at each write, by entries and by snapshots, and must end in the same manifest. The consensus simulation has the restart within a process.
