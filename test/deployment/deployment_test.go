@@ -20,11 +20,10 @@ import (
 	"github.com/kolvana/realmlog/test/harness"
 )
 
-const (
-	checkoutDirectory = "../.."
-	// scriptTimeout covers a build with an empty cache.
-	scriptTimeout = 5 * harness.Timeout
-)
+const checkoutDirectory = "../.."
+
+// scriptTimeout covers a build with an empty cache.
+var scriptTimeout = 5 * harness.Timeout
 
 var (
 	shellBlockPattern = regexp.MustCompile("(?s)```sh\n(.*?)```")

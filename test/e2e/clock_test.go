@@ -96,7 +96,7 @@ func (s *tickingSite) requireUnaffectedBy(offset time.Duration) {
 		return (time.Duration(clock.SystemOffset) - offset).Abs() < api.ClockTolerance
 	})
 	last := callBuilds(s.t, s.ReadEvents, api.ReadEventsRequest{Realm: s.realm, Backward: true, Limit: 1}).Events[0]
-	require.WithinDuration(s.t, time.Now(), last.Time, harness.Timeout)
+	require.WithinDuration(s.t, time.Now(), last.Time, 2*time.Minute)
 }
 
 func TestBriefErrorOfAllClocksAffectsNoScheduleOrCommitTime(t *testing.T) {

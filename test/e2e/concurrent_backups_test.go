@@ -41,7 +41,7 @@ func TestStalledBackupsUseBoundedMemory(t *testing.T) {
 		require.Equal(t, http.StatusOK, response.StatusCode)
 		stalled = response.Body
 	}
-	require.Equal(t, api.CodeOverloaded, api.CodeOf(realm.store.Backup(t.Context(), api.BackupRequest{}, io.Discard)))
+	require.Equal(t, api.CodeOverloaded, api.CodeOf(newSingleAttemptClient(t, local, leader.Name).Backup(t.Context(), api.BackupRequest{}, io.Discard)))
 	require.NoError(t, stalled.Close())
 	harness.WaitUntil(t, func(ctx context.Context) error { return realm.store.Backup(ctx, api.BackupRequest{}, io.Discard) })
 }

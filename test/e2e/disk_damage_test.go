@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/client"
 	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/fleet"
 	"github.com/kolvana/realmlog/internal/log/eventlog/eventlogtest"
@@ -45,7 +46,8 @@ func (f realmFixture) damageAndForceElection(damage func(nodeName string)) {
 	}
 	f.Restart(damaged...)
 	// The client retries for longer than the grace period of recovery.
-	if page, err := f.NewNodeClient(damaged[0]).ReadStream(f.t.Context(), api.ReadStreamRequest{Stream: "hq/progress"}); !api.IsTransient(err) {
+	reader := f.OpenClient(client.Config{Endpoints: []string{f.Node(damaged[0]).GRPCAddress}, DisableDiscovery: true})
+	if page, err := reader.ReadStream(f.t.Context(), api.ReadStreamRequest{Stream: "hq/progress"}); !api.IsTransient(err) {
 		require.NoError(f.t, err)
 		require.Equal(f.t, lastVersion, page.LastVersion, "the log of %s was outvoted", intact)
 	}
@@ -179,7 +181,7 @@ func TestEmptyOldAndLaggingNodesWaitForTheNodeWithTheLastCopy(t *testing.T) {
 	realm.Wipe(empty)
 	realm.Restart(names[1:]...)
 	// The client retries for longer than the grace period of recovery.
-	_, err := realm.store.ReadStream(t.Context(), api.ReadStreamRequest{Stream: "hq/progress"})
+	_, err := realm.OpenClient(client.Config{Endpoints: realm.Realm(fleet.HQ).Endpoints()}).ReadStream(t.Context(), api.ReadStreamRequest{Stream: "hq/progress"})
 	require.Equal(t, api.CodeUnavailable, api.CodeOf(err), err)
 	realm.Restart(intact)
 	realm.requireIntactReplicas(lastVersion)

@@ -74,7 +74,7 @@ func (f restoreFleet) requireForwardsReach(site, stream string) {
 	names := f.ListNodeNames("hq")
 	for index, name := range names {
 		waitForLinkState(f.Fleet, name, "site-01", true)
-		_, err := f.NewNodeClient(name).Append(f.t.Context(), newNumberedAppend(stream, index))
+		_, err := forwardUntilAnswered(f.t.Context(), f.NewNodeClient(name), newNumberedAppend(stream, index))
 		require.NoError(f.t, err)
 	}
 	page, err := f.NewClient(site).ReadStream(f.t.Context(), api.ReadStreamRequest{Stream: stream})

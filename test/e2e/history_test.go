@@ -120,7 +120,7 @@ func TestClientRefusesLostVersionsWithoutBeingGivenAHistory(t *testing.T) {
 			for name, store := range clients {
 				_, err = store.ReadStream(t.Context(), api.ReadStreamRequest{Stream: forkedStream, From: new(api.Version(2))})
 				assert.Equal(t, api.CodeFailedPrecondition, api.CodeOf(err), "read of %s", name)
-				_, err = store.Append(t.Context(), newConditionalAppend(1, 300))
+				_, err = forwardUntilAnswered(t.Context(), store, newConditionalAppend(1, 300))
 				assert.Equal(t, api.CodeFailedPrecondition, api.CodeOf(err), "append of %s", name)
 			}
 
@@ -132,7 +132,7 @@ func TestClientRefusesLostVersionsWithoutBeingGivenAHistory(t *testing.T) {
 				} else {
 					requireAnswer(t, store.ReadStream, api.ReadStreamRequest{Stream: forkedStream})
 				}
-				_, err = store.Append(t.Context(), newConditionalAppend(lastVersion, 400+int(lastVersion)))
+				_, err = forwardUntilAnswered(t.Context(), store, newConditionalAppend(lastVersion, 400+int(lastVersion)))
 				require.NoError(t, err, "%s has read the stream again", name)
 				lastVersion++
 			}
@@ -173,7 +173,7 @@ func TestClientReadsItsOwnForwardedAppends(t *testing.T) {
 	} {
 		for index := range 3 {
 			stream := "site-01/" + name + strconv.Itoa(index)
-			_, err := hq.Append(t.Context(), api.StreamAppend{Stream: stream, ExpectedVersion: api.NoStream, Events: []api.NewEvent{{ID: "1", Type: stream}}})
+			_, err := forwardUntilAnswered(t.Context(), hq, api.StreamAppend{Stream: stream, ExpectedVersion: api.NoStream, Events: []api.NewEvent{{ID: "1", Type: stream}}})
 			require.NoError(t, err)
 			require.Equal(t, 1, countResults(stream), stream)
 		}

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/fleet"
 	"github.com/kolvana/realmlog/test/harness"
 )
 
@@ -122,6 +123,7 @@ func TestLongReplayFetchesBlocksFromFollowers(t *testing.T) {
 	f.WaitForMirror("hq", "site-01")
 	f.WaitForMirror("hq", "site-02")
 	merged := f.readSinglePages(store, api.ReadEventsRequest{})
+	var leaderBytes, totalBytes float64
 	for _, selection := range []struct {
 		request  api.ReadEventsRequest
 		expected []api.Event
@@ -132,12 +134,22 @@ func TestLongReplayFetchesBlocksFromFollowers(t *testing.T) {
 		{api.ReadEventsRequest{Filter: api.Filter{Origins: []string{"hq", "site-02"}}}, selectStreams(merged, "^(hq|site-02)/")},
 		{api.ReadEventsRequest{Filter: api.Filter{StreamPrefix: "site-*/sensor/"}}, selectStreams(merged, "^site-../sensor/")},
 	} {
-		before := f.sumReplayBytes("blocks", nodes...)
-		f.requireReplay(store, selection.request, selection.expected, nil)
-		require.Greater(t, f.sumReplayBytes("blocks", nodes...), before, "%+v", selection.request)
+		// The share of the leader is defined only for a replay within one term.
+		for isWithinTerm := false; !isWithinTerm; {
+			leader := f.WaitForLeader("hq").Name
+			before := f.FetchStatus(leader)
+			initialLeaderBytes, initialBytes := f.sumReplayBytes("blocks", leader), f.sumReplayBytes("blocks", nodes...)
+			f.requireReplay(store, selection.request, selection.expected, nil)
+			fetchedBytes := f.sumReplayBytes("blocks", nodes...) - initialBytes
+			require.Positive(t, fetchedBytes, "%+v", selection.request)
+			if isWithinTerm = before.State == api.StateLeader && f.FetchStatus(leader).Term == before.Term; isWithinTerm {
+				leaderBytes += f.sumReplayBytes("blocks", leader) - initialLeaderBytes
+				totalBytes += fetchedBytes
+			}
+		}
 	}
 	// On a busy host, a few calls are repeated on the leader because both followers are late.
-	require.Less(t, f.sumReplayBytes("blocks", f.WaitForLeader("hq").Name), f.sumReplayBytes("blocks", nodes...)/4)
+	require.Less(t, leaderBytes, totalBytes/4)
 
 	result := f.RunCommand("hq", "replay", "--stream-prefix", "*/inventory/", "--origin", "site-*")
 	require.Equal(t, len(selectStreams(merged, "^site-../inventory/")), strings.Count(result.Stdout, "\n"), result.Stderr)
@@ -145,22 +157,23 @@ func TestLongReplayFetchesBlocksFromFollowers(t *testing.T) {
 
 func TestLongReplaySurvivesNodesThatDieStallOrLag(t *testing.T) {
 	f := startLongReplayFleet(t, harness.Options{Shape: harness.Shape{HQNodes: 5}, ProxyPeers: true})
-	followers, store := f.ListFollowers("hq"), f.NewClient("hq")
-	f.PartitionPeers("hq", followers[0].Name)
+	lagging, store := f.ListFollowers("hq")[0], f.NewClient("hq")
+	f.PartitionPeers("hq", lagging.Name)
 	f.appendThousands(200, "hq")
 	expected := f.readSinglePages(store, api.ReadEventsRequest{})
-	faults := []func(){func() { f.Pause(followers[1].Name) }, func() { f.Kill(followers[2].Name) }}
+	followers := slices.DeleteFunc(f.ListFollowers("hq"), func(follower *fleet.Node) bool { return follower == lagging })
+	faults := []func(){func() { f.Pause(followers[0].Name) }, func() { f.Kill(followers[1].Name) }}
 	// Without a majority, only the replay's last page, which is linearizable, would have to wait.
 	f.requireReplay(store, api.ReadEventsRequest{}, expected, func(eventCount int) {
 		if eventCount == len(expected) {
-			f.Resume(followers[1].Name)
+			f.Resume(followers[0].Name)
 		} else if len(faults) > 0 && eventCount > 6000 {
 			faults[0]()
 			faults = faults[1:]
 		}
 	})
-	require.Zero(t, f.sumReplayBytes("blocks", followers[0].Name))
-	require.Positive(t, f.sumReplayBytes("blocks", followers[3].Name))
+	require.Zero(t, f.sumReplayBytes("blocks", lagging.Name))
+	require.Positive(t, f.sumReplayBytes("blocks", followers[2].Name))
 }
 
 func TestSubscriptionAlternatesBetweenBlocksAndLiveEvents(t *testing.T) {

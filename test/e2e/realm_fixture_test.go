@@ -64,6 +64,19 @@ func appendUntilAnswered(ctx context.Context, store api.Store, appends ...api.St
 	return callUntilAnswered(ctx, func(ctx context.Context) ([]api.AppendResult, error) { return store.Append(ctx, appends...) })
 }
 
+// forwardUntilAnswered is appendUntilAnswered for streams of another realm. It also repeats the append while a link moves.
+func forwardUntilAnswered(ctx context.Context, store api.Store, appends ...api.StreamAppend) (results []api.AppendResult, err error) {
+	ctx, cancel := context.WithTimeout(ctx, harness.Timeout)
+	defer cancel()
+	_ = fleet.Poll(ctx, func() error {
+		if results, err = appendUntilAnswered(ctx, store, appends...); api.CodeOf(err) == api.CodeOwnerUnreachable {
+			return err
+		}
+		return nil
+	})
+	return results, err
+}
+
 // requireAnswer returns the result of an idempotent API method.
 func requireAnswer[Request, Result any](t testing.TB, method func(context.Context, Request) (Result, error), request Request) Result {
 	t.Helper()

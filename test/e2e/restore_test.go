@@ -350,17 +350,24 @@ func TestHeadquartersIsRestoredFromABackupTakenUnderLoad(t *testing.T) {
 	local.requireMirrored("site-01", "hq")
 }
 
-func (f restoreFleet) callHTTP(expectedStatus int, method, nodeName, path, contentType string, body []byte) []byte {
+// callHTTP repeats a request that the node refuses as unavailable.
+func (f restoreFleet) callHTTP(expectedStatus int, method, nodeName, path, contentType string, body []byte) (content []byte) {
 	f.t.Helper()
-	request, err := http.NewRequestWithContext(f.t.Context(), method, "http://"+f.Node(nodeName).HTTPAddress+path, bytes.NewReader(body))
-	require.NoError(f.t, err)
-	request.Header.Set("Content-Type", contentType)
-	response, err := http.DefaultClient.Do(request)
-	require.NoError(f.t, err)
-	defer response.Body.Close()
-	content, err := io.ReadAll(response.Body)
-	require.NoError(f.t, err)
-	require.Equal(f.t, expectedStatus, response.StatusCode, "%.300s", content)
+	harness.WaitUntil(f.t, func(ctx context.Context) error {
+		request, err := http.NewRequestWithContext(ctx, method, "http://"+f.Node(nodeName).HTTPAddress+path, bytes.NewReader(body))
+		require.NoError(f.t, err)
+		request.Header.Set("Content-Type", contentType)
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(f.t, err)
+		defer response.Body.Close()
+		content, err = io.ReadAll(response.Body)
+		require.NoError(f.t, err)
+		if response.StatusCode == http.StatusServiceUnavailable && expectedStatus != response.StatusCode {
+			return errors.New(string(content))
+		}
+		require.Equal(f.t, expectedStatus, response.StatusCode, "%.300s", content)
+		return nil
+	})
 	return content
 }
 

@@ -18,20 +18,24 @@ func TestEveryNodeForwardsToEveryRealmAndRefusesWithoutARoute(t *testing.T) {
 	local := harness.Start(t, harness.Options{Shape: harness.Shape{Sites: 2, Nodes: 3, HQNodes: 3}})
 	for index, node := range local.Nodes() {
 		for _, owner := range local.Realms() {
-			results, err := local.NewNodeClient(node.Name).Append(t.Context(), newNumberedAppend(owner.Name+"/inbox", index))
+			results, err := forwardUntilAnswered(t.Context(), local.NewNodeClient(node.Name), newNumberedAppend(owner.Name+"/inbox", index))
 			require.NoError(t, err, "from %s to %s", node.Name, owner.Name)
 			require.EqualValues(t, index, results[0].LastVersion)
 		}
 	}
 	conflicting := newNumberedAppend("site-02/inbox", -1)
 	conflicting.ExpectedVersion = api.NoStream
-	_, err := local.NewClient("site-01").Append(t.Context(), conflicting)
+	_, err := forwardUntilAnswered(t.Context(), local.NewClient("site-01"), conflicting)
 	require.Equal(t, api.CodeWrongExpectedVersion, api.CodeOf(err))
 	require.EqualValues(t, 8, *api.AsError(err, "").CurrentVersion)
 
 	requireRefusal := func(realm, stream string, expected api.Code) {
 		for _, node := range local.ListNodeNames(realm) {
-			_, err := newSingleAttemptClient(t, local, node).Append(t.Context(), newNumberedAppend(stream, -1))
+			send := forwardUntilAnswered
+			if expected == api.CodeOwnerUnreachable {
+				send = appendUntilAnswered
+			}
+			_, err := send(t.Context(), newSingleAttemptClient(t, local, node), newNumberedAppend(stream, -1))
 			require.Equal(t, expected, api.CodeOf(err), "from %s to %s: %v", node, stream, err)
 		}
 	}
@@ -50,11 +54,8 @@ func TestEveryNodeForwardsToEveryRealmAndRefusesWithoutARoute(t *testing.T) {
 	local.Heal("site-02")
 	hq := local.NewClient("hq")
 	for _, owner := range local.Realms() {
-		var results []api.AppendResult
-		harness.WaitUntil(t, func(ctx context.Context) (err error) {
-			results, err = hq.Append(ctx, newNumberedAppend(owner.Name+"/inbox", 9))
-			return err
-		})
+		results, err := forwardUntilAnswered(t.Context(), hq, newNumberedAppend(owner.Name+"/inbox", 9))
+		require.NoError(t, err)
 		require.EqualValues(t, 9, results[0].LastVersion, "a refused append was delivered later")
 	}
 }

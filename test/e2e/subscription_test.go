@@ -26,7 +26,40 @@ import (
 
 // listDrivers returns the gRPC and HTTP interfaces of a node.
 func (f realmFixture) listDrivers(nodeName string) []load.Driver {
-	return []load.Driver{load.NewStoreDriver(f.NewNodeClient(nodeName)), load.NewHTTPDriver([]string{f.Node(nodeName).URL("")}, login.Credentials{})}
+	return []load.Driver{load.NewStoreDriver(f.NewNodeClient(nodeName)), resumingDriver{load.NewHTTPDriver([]string{f.Node(nodeName).URL("")}, login.Credentials{})}}
+}
+
+// resumingDriver reconnects its subscriptions as an EventSource does.
+type resumingDriver struct{ load.Driver }
+
+func (d resumingDriver) ReadEvents(ctx context.Context, request api.ReadEventsRequest) iter.Seq2[api.Event, error] {
+	return resumeSubscription(func() iter.Seq2[api.Event, error] { return d.Driver.ReadEvents(ctx, request) }, func(last api.Event) { request.After = last.Cursor })
+}
+
+func (d resumingDriver) ReadStream(ctx context.Context, request api.ReadStreamRequest) iter.Seq2[api.Event, error] {
+	return resumeSubscription(func() iter.Seq2[api.Event, error] { return d.Driver.ReadStream(ctx, request) }, func(last api.Event) { request.From = new(last.Version + 1) })
+}
+
+// resumeSubscription calls open again after the documented ends of an HTTP subscription: a transient
+// error, and data that its reader left unread for 5 minutes. It passes on any other end.
+func resumeSubscription(open func() iter.Seq2[api.Event, error], advance func(api.Event)) iter.Seq2[api.Event, error] {
+	return func(yield func(api.Event, error) bool) {
+		for isResuming := true; isResuming; {
+			var longestStall time.Duration
+			isResuming = false
+			for event, err := range open() {
+				isResuming = api.IsTransient(err) || longestStall >= 5*time.Minute && errors.Is(err, io.ErrUnexpectedEOF)
+				start := time.Now()
+				if isResuming {
+					break
+				} else if !yield(event, err) {
+					return
+				}
+				longestStall = max(longestStall, time.Since(start))
+				advance(event)
+			}
+		}
+	}
 }
 
 // subscribe returns a function that blocks until the next event. The first call opens the subscription.
@@ -89,32 +122,6 @@ func fetchLiveHeapMebibytes(t *testing.T, node *fleet.Node) int {
 	return byteCount >> 20
 }
 
-// resumeAfterLongStall continues an HTTP subscription that the node has closed after its reader
-// left data unread for the documented 5 minutes. It passes on the end of any other subscription.
-func resumeAfterLongStall[Request any](
-	read func(context.Context, Request) iter.Seq2[api.Event, error], advance func(*Request, api.Event),
-) func(context.Context, Request) iter.Seq2[api.Event, error] {
-	return func(ctx context.Context, request Request) iter.Seq2[api.Event, error] {
-		return func(yield func(api.Event, error) bool) {
-			for isResuming := true; isResuming; {
-				var longestStall time.Duration
-				isResuming = false
-				for event, err := range read(ctx, request) {
-					isResuming = longestStall >= 5*time.Minute && errors.Is(err, io.ErrUnexpectedEOF)
-					start := time.Now()
-					if isResuming {
-						break
-					} else if !yield(event, err) {
-						return
-					}
-					longestStall = max(longestStall, time.Since(start))
-					advance(&request, event)
-				}
-			}
-		}
-	}
-}
-
 func TestStalledSubscribersCostBoundedMemoryAndResumeWithoutAGap(t *testing.T) {
 	t.Parallel()
 	const burstMebibytes = 800
@@ -122,11 +129,9 @@ func TestStalledSubscribersCostBoundedMemoryAndResumeWithoutAGap(t *testing.T) {
 	realm := realmFixture{Fleet: local, t: t, store: local.NewClient(fleet.HQ)}
 	var subscribers []func() api.Event
 	for _, driver := range realm.listDrivers("hq-1") {
-		readEvents := resumeAfterLongStall(driver.ReadEvents, func(request *api.ReadEventsRequest, last api.Event) { request.After = last.Cursor })
-		readStream := resumeAfterLongStall(driver.ReadStream, func(request *api.ReadStreamRequest, last api.Event) { request.From = new(last.Version + 1) })
 		subscribers = append(subscribers,
-			subscribe(t, readEvents, api.ReadEventsRequest{After: 1, Wait: true}),
-			subscribe(t, readStream, api.ReadStreamRequest{Stream: "hq/filler", Wait: true}))
+			subscribe(t, driver.ReadEvents, api.ReadEventsRequest{After: 1, Wait: true}),
+			subscribe(t, driver.ReadStream, api.ReadStreamRequest{Stream: "hq/filler", Wait: true}))
 	}
 	realm.appendMebibytes(1)
 	for _, receiveEvent := range subscribers {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -14,7 +15,10 @@ import (
 )
 
 // A node repeats a waiting read only every few seconds, so these rounds end in time only if appends wake their readers.
-const wakeupRoundCount = 40
+const (
+	wakeupRoundCount = 40
+	wakeupTimeout    = 2 * time.Minute
+)
 
 // appendAfterEachDelivery appends each event only once subscription has delivered the previous one.
 func appendAfterEachDelivery(ctx context.Context, writer api.Store, stream string, subscription iter.Seq2[api.Event, error]) error {
@@ -41,7 +45,7 @@ func appendAfterEachDelivery(ctx context.Context, writer api.Store, stream strin
 func TestEveryAppendWakesItsSubscribersInEveryRealm(t *testing.T) {
 	t.Parallel()
 	local := harness.Start(t, harness.Options{Shape: harness.Shape{Sites: 1, Nodes: 3, HQNodes: 3}})
-	ctx, cancel := context.WithTimeout(t.Context(), harness.Timeout)
+	ctx, cancel := context.WithTimeout(t.Context(), wakeupTimeout)
 	defer cancel()
 	var rounds errgroup.Group
 	writer := local.NewClient("hq")

@@ -8,15 +8,16 @@ import (
 
 // NewClient returns a client for all nodes of realm. It is closed at the end of the test.
 func (f *Fleet) NewClient(realm string) *client.Client {
-	return f.openClient(client.Config{Endpoints: f.Realm(realm).Endpoints()})
+	return f.OpenClient(client.Config{Endpoints: f.Realm(realm).Endpoints(), RetryTimeout: clientRetryTimeout})
 }
 
 // NewNodeClient returns a client that sends every request to the named node.
 func (f *Fleet) NewNodeClient(nodeName string) *client.Client {
-	return f.openClient(client.Config{Endpoints: []string{f.Node(nodeName).GRPCAddress}, DisableDiscovery: true})
+	return f.OpenClient(client.Config{Endpoints: []string{f.Node(nodeName).GRPCAddress}, DisableDiscovery: true, RetryTimeout: clientRetryTimeout})
 }
 
-func (f *Fleet) openClient(config client.Config) *client.Client {
+// OpenClient returns a client with config and the credentials of an admin. It is closed at the end of the test.
+func (f *Fleet) OpenClient(config client.Config) *client.Client {
 	opened, err := f.Credentials().NewClient(config)
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { _ = opened.Close() })

@@ -181,6 +181,9 @@ func (d *HTTPDriver) subscribe(ctx context.Context, path string, yield func(api.
 		}
 		var event httpEvent
 		if err := json.Unmarshal(data, &event); err != nil || event.Stream == "" {
+			if answer := (httpAnswer{}); json.Unmarshal(data, &answer) == nil && answer.Error != nil {
+				return answer.Error
+			}
 			return fmt.Errorf("subscription %s delivered %.300s", path, data)
 		}
 		if !yield(event.convertToEvent(), nil) {
