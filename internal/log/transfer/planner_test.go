@@ -108,17 +108,33 @@ func TestFewOfThousandsOfBacklogsGetLanes(t *testing.T) {
 	require.Zero(t, planner.parallelCount)
 }
 
-// slowConnection delivers bytesPerSecond of virtual time.
+// slowConnection delivers bytesPerSecond of virtual time, in packets, so that the arrival of a block does not depend on the size of its write.
 type slowConnection struct {
 	net.Conn
 	bytesPerSecond int
 	sentBytes      atomic.Int64
 }
 
-func (c *slowConnection) Write(data []byte) (int, error) {
-	time.Sleep(time.Duration(len(data)) * time.Second / time.Duration(c.bytesPerSecond))
-	c.sentBytes.Add(int64(len(data)))
-	return c.Conn.Write(data)
+func (c *slowConnection) Write(data []byte) (writtenBytes int, err error) {
+	const packetBytes = 100
+	for packet := range slices.Chunk(data, packetBytes) {
+		time.Sleep(time.Duration(len(packet)) * time.Second / time.Duration(c.bytesPerSecond))
+		c.sentBytes.Add(int64(len(packet)))
+		count, err := c.Conn.Write(packet)
+		if writtenBytes += count; err != nil {
+			return writtenBytes, err
+		}
+	}
+	return writtenBytes, nil
+}
+
+// delaySteps returns a schedule in which each step waits for delay.
+func delaySteps(delay time.Duration) func(step func() (int, error)) error {
+	return func(step func() (int, error)) error {
+		time.Sleep(delay)
+		_, err := step()
+		return err
+	}
 }
 
 func TestFetchFollowsThePlanner(t *testing.T) {
@@ -128,23 +144,23 @@ func TestFetchFollowsThePlanner(t *testing.T) {
 		var links [2]slowConnection
 		var criticalCounts [2]int
 		var group sync.WaitGroup
-		for index, bytesPerSecond := range []int{500, 5000} {
+		// Each link carries a packed block within shareInterval, because the planner ignores a backlog whose last interval had no event.
+		for index, bytesPerSecond := range []int{1000, 5000} {
 			client, server := net.Pipe()
 			links[index].Conn, links[index].bytesPerSecond = server, bytesPerSecond
 			// The node is so busy that each step waits, although for a small part of the time that its link needs.
-			schedule := func(step func() (int, error)) error {
-				time.Sleep(50 * time.Millisecond)
-				_, err := step()
-				return err
-			}
+			schedule := delaySteps(50 * time.Millisecond)
 			sink := eventlogtest.OpenLog(t, vfs.NewMemory())
 			options := FetchOptions{Until: source.End(), MaxPackedShare: FullShare, Codec: eventlog.LinkCodec, ReadTail: sink.Tail, Planner: planner, Schedule: schedule, MaxWindowBytes: 2000}
 			options.ScheduleCritical = func(step func() (int, error)) error {
 				criticalCounts[index]++
 				return schedule(step)
 			}
+			// If packing or the receiver's messages took no virtual time, the blocks of each write would depend on the order of goroutines.
+			serveOptions := ServeOptions{Schedule: delaySteps(time.Millisecond + time.Nanosecond)}
+			client = &slowConnection{Conn: client, bytesPerSecond: 70_001}
 			group.Go(func() {
-				_ = Serve(context.Background(), &links[index], func(string) (Source, error) { return Source{Log: source}, nil }, ServeOptions{})
+				_ = Serve(context.Background(), &links[index], func(string) (Source, error) { return Source{Log: source}, nil }, serveOptions)
 			})
 			group.Go(func() { assert.NoError(t, Fetch(context.Background(), client, "log", sink, options)) })
 		}
