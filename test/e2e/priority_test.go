@@ -1,10 +1,8 @@
 package e2e
 
 import (
-	"bufio"
 	"context"
 	"crypto/rand"
-	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -77,7 +75,7 @@ func (f priorityFleet) requireOnEveryNode(stream string, expectedIDs ...string) 
 	f.t.Helper()
 	for _, name := range f.ListNodeNames("hq") {
 		page := requireAnswer(f.t, f.NewNodeClient(name).ReadStream, api.ReadStreamRequest{Stream: stream})
-		require.Equal(f.t, expectedIDs, collectEventIDs(page.Events), name)
+		require.Equal(f.t, expectedIDs, listEventIDs(page.Events), name)
 	}
 }
 
@@ -85,39 +83,25 @@ func (f priorityFleet) requireOnEveryNode(stream string, expectedIDs ...string) 
 func (f priorityFleet) replayPriority(token api.Token) (ids []string, _ api.Token) {
 	for request, hasMore := (api.ReadEventsRequest{Priority: true, Token: token}), true; hasMore; token = request.Token {
 		page := requireAnswer(f.t, f.NewClient("hq").ReadEvents, request)
-		ids = append(ids, collectEventIDs(page.Events)...)
+		ids = append(ids, listEventIDs(page.Events)...)
 		hasMore = request.Advance(page)
 	}
 	return ids, token
 }
 
-func collectEventIDs(events []api.Event) (ids []string) {
-	for _, stored := range events {
-		ids = append(ids, stored.ID)
-	}
-	return ids
-}
-
-// readServerSentEvent returns the id and the data of the priority event after lastEventID.
-func (f priorityFleet) readServerSentEvent(lastEventID string) (id, data string) {
-	ctx, cancel := context.WithTimeout(f.t.Context(), harness.Timeout)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("http://%s/v1/events?priority=true", f.Node("hq-1").HTTPAddress), nil)
-	require.NoError(f.t, err)
-	request.Header.Set("Accept", "text/event-stream")
-	request.Header.Set("Last-Event-ID", lastEventID)
-	response, err := http.DefaultClient.Do(request)
-	require.NoError(f.t, err)
-	defer response.Body.Close()
-	require.Equal(f.t, http.StatusOK, response.StatusCode)
-	for lines := bufio.NewScanner(response.Body); data == "" && lines.Scan(); {
-		switch name, value, _ := strings.Cut(lines.Text(), ": "); name {
-		case "id":
-			id = value
-		case "data":
-			data = value
+// receivePriorityEvent returns the id and the data of the server-sent priority event after lastEventID.
+func (f priorityFleet) receivePriorityEvent(lastEventID string) (id, data string) {
+	reader := savedReader{token: lastEventID, resume: func(ctx context.Context, token string) (string, string, error) {
+		header := http.Header{"Accept": {"text/event-stream"}, "Last-Event-Id": {token}}
+		body, err := tokenReader{restoreFleet: f.restoreFleet, realm: "hq"}.openHTTP(ctx, "/v1/events?priority=true", header)
+		if err != nil {
+			return "", "", err
 		}
-	}
+		defer body.Close()
+		return readServerSentEvent(body)
+	}}
+	id, data, err := reader.readNext(f.t.Context())
+	require.NoError(f.t, err)
 	return id, data
 }
 
@@ -136,7 +120,7 @@ func TestPriorityStreamsOvertakeABacklogAndSurviveRestarts(t *testing.T) {
 	lastEventID := ""
 	for _, expected := range alarms {
 		var data string
-		lastEventID, data = f.readServerSentEvent(lastEventID)
+		lastEventID, data = f.receivePriorityEvent(lastEventID)
 		require.Contains(t, data, expected)
 	}
 	require.Contains(t, f.requireSuccess("hq", "replay", "--priority"), "during-catch-up")
@@ -147,7 +131,7 @@ func TestPriorityStreamsOvertakeABacklogAndSurviveRestarts(t *testing.T) {
 	require.Equal(t, page.Events[0].Position, page.Mirror.PriorityPosition)
 	require.Less(t, page.Mirror.Position, page.Mirror.PriorityPosition)
 	merged := requireAnswer(t, hq.ReadEvents, api.ReadEventsRequest{Filter: api.Filter{StreamPrefix: alarmStream}})
-	require.Equal(t, alarms[:1], collectEventIDs(merged.Events))
+	require.Equal(t, alarms[:1], listEventIDs(merged.Events))
 	_, err := hq.ReadStream(t.Context(), api.ReadStreamRequest{Stream: doorStream})
 	require.Equal(t, api.CodeNotFound, api.CodeOf(err))
 

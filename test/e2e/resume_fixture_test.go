@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -18,6 +19,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	pb "github.com/kolvana/realmlog/api/realmlogv1"
+	"github.com/kolvana/realmlog/internal/fleet"
 	"github.com/kolvana/realmlog/test/harness"
 )
 
@@ -93,12 +95,28 @@ func (r tokenReader) newEventSource(path string) resumeFunc {
 		}
 		defer body.Close()
 		var event struct{ ID string }
-		input := bufio.NewReader(body)
-		if _, err = fmt.Fscanf(input, "id: %s\ndata:", &token); err == nil {
-			err = json.NewDecoder(input).Decode(&event)
+		nextToken, data, err := readServerSentEvent(body)
+		if err == nil {
+			err = json.Unmarshal([]byte(data), &event)
 		}
-		return event.ID, token, err
+		return event.ID, nextToken, err
 	}
+}
+
+// readServerSentEvent returns the fields of the first event of body, or the transient error that precedes it.
+func readServerSentEvent(body io.Reader) (id, data string, _ error) {
+	lines := bufio.NewScanner(body)
+	for lines.Scan() {
+		switch name, value, _ := strings.Cut(lines.Text(), ": "); {
+		case name == "id":
+			id = value
+		case name == "data" && id == "" && unavailablePattern.MatchString(value):
+			return "", "", errors.New(value)
+		case name == "data" && id != "":
+			return id, value, nil
+		}
+	}
+	return "", "", cmp.Or(lines.Err(), io.ErrUnexpectedEOF)
 }
 
 func (r tokenReader) parseToken(token string) uint64 {
@@ -197,10 +215,20 @@ type savedReader struct {
 	token  string
 }
 
+// unavailablePattern matches the code unavailable in the errors of every interface.
+var unavailablePattern = regexp.MustCompile(`"unavailable"|\bunavailable: |code = Unavailable`)
+
+// readNext repeats the read while the node is unavailable.
 func (s savedReader) readNext(ctx context.Context) (eventID, nextToken string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, harness.Timeout)
 	defer cancel()
-	return s.resume(ctx, s.token)
+	_ = fleet.Poll(ctx, func() error {
+		if eventID, nextToken, err = s.resume(ctx, s.token); err != nil && unavailablePattern.MatchString(err.Error()) {
+			return err
+		}
+		return nil
+	})
+	return eventID, nextToken, err
 }
 
 // saveReaders returns every reader of listResumers after eventCount events.
