@@ -84,8 +84,9 @@ func (f *operatedFleet) verifyAllRealms() {
 
 func (f *operatedFleet) restoreRealm(realm string, arguments ...string) {
 	f.t.Logf("restore %s", realm)
-	f.setRestoredRealms(append(slices.Clone(f.restoredRealms), realm)...)
 	f.replaceAllDisks(realm)
+	// This waits for the reads in progress, whose next page the restored realm could rightly refuse.
+	f.setRestoredRealms(append(slices.Clone(f.restoredRealms), realm)...)
 	incarnation := f.runRestore(realm, append(arguments, "--yes")...)
 	f.WaitForReady(f.ListNodeNames(realm)...)
 	// Headquarters can have written checkpoints and group records after its last restore point.
