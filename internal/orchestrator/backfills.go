@@ -110,7 +110,9 @@ func (q *query) addBackfillProgress(backfill *api.Backfill) (ownerStream string,
 // GetBackfill implements api.Builds.
 func (o *Orchestrator) GetBackfill(ctx context.Context, request api.GetRequest) (api.Backfill, error) {
 	q := o.newQuery(ctx)
-	if backfillOperations.isOperation(q, request.ID) {
+	if isOperation, err := backfillOperations.isOperation(q, request.ID); err != nil {
+		return api.Backfill{}, err
+	} else if isOperation {
 		return backfillOperations.getItem(q, request)
 	}
 	return getItem(q, describeBackfill, request)
@@ -123,7 +125,9 @@ func (o *Orchestrator) CancelBackfill(ctx context.Context, request api.CancelReq
 		return api.Backfill{}, err
 	}
 	q := o.newQuery(ctx)
-	if backfillOperations.isOperation(q, id) {
+	if isOperation, err := backfillOperations.isOperation(q, id); err != nil {
+		return api.Backfill{}, err
+	} else if isOperation {
 		return backfillOperations.cancelItem(q, id, request.Reason)
 	}
 	backfill, _, err := describeBackfill(q, o.config.Realm, id)

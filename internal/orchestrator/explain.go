@@ -105,7 +105,9 @@ type explanation struct {
 // ExplainWant implements api.Builds.
 func (o *Orchestrator) ExplainWant(ctx context.Context, request api.GetRequest) (api.WantExplanation, error) {
 	e := explanation{query: o.newQuery(ctx), blockers: []api.Blocker{}, visited: make(map[string]bool)}
-	if wantOperations.isOperation(e.query, request.ID) {
+	if isOperation, err := wantOperations.isOperation(e.query, request.ID); err != nil {
+		return api.WantExplanation{}, err
+	} else if isOperation {
 		return e.explainOperation(request)
 	}
 	want, err := getItem(e.query, describeWant, request)

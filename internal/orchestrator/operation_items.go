@@ -26,14 +26,17 @@ var (
 )
 
 // isOperation reports whether reference names a local operation of this kind.
-func (i operationItem[Item]) isOperation(q *query, reference string) bool {
+func (i operationItem[Item]) isOperation(q *query, reference string) (bool, error) {
 	realm, id := q.splitReference(reference)
 	if realm != q.config.Realm {
-		return false
+		return false, nil
 	}
-	// After an error, the caller reads the stream of a plain request, and reports its own.
 	created, _, err := q.readOperation(realm, id)
-	return err == nil && created.Kind == i.kind
+	if api.IsTransient(err) && !model.IsDeleted(err) && !model.IsLost(err) {
+		return false, err
+	}
+	// After any other error, the caller reads the stream of a plain request, and reports its own.
+	return err == nil && created.Kind == i.kind, nil
 }
 
 func (i operationItem[Item]) createItem(q *query, id string, parameters model.OperationParameters) (item Item, err error) {

@@ -23,15 +23,15 @@ const (
 	lostStreamPollInterval = time.Second
 )
 
-// query serves one request. Its first read of each realm is linearizable, so
-// the stale reads that follow on the same node are at least as current.
+// query serves one request. Its reads of a realm are linearizable until one has passed the
+// read barrier, so the stale reads that follow on the same node are at least as current.
 type query struct {
 	*Orchestrator
 	ctx    context.Context
 	reader model.Reader
 	// mirrorReader caches the result of selectInputReader for other realms.
 	mirrorReader model.Reader
-	// confirmedRealms have had their first read.
+	// confirmedRealms have had a read that passed the read barrier.
 	confirmedRealms map[string]bool
 	remoteStates    map[string]*model.State
 	// scannedEvent is the first or the sealing event of a stream, which a list has read already.
@@ -58,17 +58,28 @@ func (o *Orchestrator) newQuery(ctx context.Context) *query {
 	q := &query{Orchestrator: o, ctx: ctx, confirmedRealms: make(map[string]bool), remoteStates: make(map[string]*model.State), heads: make(map[string]model.PartitionHead)}
 	q.evaluators = make(map[string]*model.Evaluator)
 	q.reader = func(request api.ReadStreamRequest) (api.StreamPage, error) {
-		return o.config.Store.ReadStream(ctx, q.prepareRead(request))
+		page, err := o.config.Store.ReadStream(ctx, q.prepareRead(request))
+		q.completeRead(request, err)
+		return page, err
 	}
 	return q
 }
 
-// prepareRead counts request, and sets its Stale field unless it is the first read of its realm.
+// prepareRead counts request, and sets its Stale field if its realm is confirmed.
 func (q *query) prepareRead(request api.ReadStreamRequest) api.ReadStreamRequest {
 	q.cost++
 	realm, _ := api.SplitStream(request.Stream)
-	request.Stale, q.confirmedRealms[realm] = q.confirmedRealms[realm], true
+	request.Stale = q.confirmedRealms[realm]
 	return request
+}
+
+// completeRead confirms the realm of request if err shows that the read has passed the read barrier.
+// After any other error the next read repeats the barrier, also if the caller ignores that error.
+func (q *query) completeRead(request api.ReadStreamRequest, err error) {
+	if err == nil || isAbsent(err) || model.IsNotExported(err) || model.IsDeleted(err) || model.IsLost(err) {
+		realm, _ := api.SplitStream(request.Stream)
+		q.confirmedRealms[realm] = true
+	}
 }
 
 // limitMirrorReads makes the reads of other realms fail once timeout has elapsed. A read of
@@ -90,6 +101,7 @@ func (q *query) limitMirrorReads(timeout time.Duration) {
 			}()
 			select {
 			case err := <-done:
+				q.completeRead(request, err)
 				return page, err
 			case <-time.After(remaining):
 			}
@@ -133,7 +145,7 @@ func (q *query) selectInputReader(realm string) (model.Reader, error) {
 	return q.mirrorReader, nil
 }
 
-// confirmRealm makes the first read of realm, unless it has been made.
+// confirmRealm makes a linearizable read of realm, unless it is confirmed.
 func (q *query) confirmRealm(realm string) (err error) {
 	if !q.confirmedRealms[realm] {
 		_, err = q.isFiltered(realm)
@@ -356,7 +368,7 @@ func (q *query) cancelItem(build func(*model.Batch)) error {
 	return nil
 }
 
-// appendBatch counts as the first read of the local realm, because this node has applied the append.
+// appendBatch confirms the local realm, because this node has applied the append.
 func (q *query) appendBatch(batch *model.Batch) error {
 	_, err := model.AppendPastSeals(q.ctx, q.config.Store, batch.Appends())
 	q.confirmedRealms[q.config.Realm] = err == nil

@@ -174,7 +174,9 @@ func (q *query) awaitTaints(openIDs []string) error {
 // GetTaint implements api.Builds.
 func (o *Orchestrator) GetTaint(ctx context.Context, request api.GetRequest) (api.Taint, error) {
 	q := o.newQuery(ctx)
-	if taintOperations.isOperation(q, request.ID) {
+	if isOperation, err := taintOperations.isOperation(q, request.ID); err != nil {
+		return api.Taint{}, err
+	} else if isOperation {
 		return taintOperations.getItem(q, request)
 	}
 	return q.getTaint(request)

@@ -128,7 +128,9 @@ func (q *query) addProgress(want *api.Want, position api.Position) error {
 // GetWant implements api.Builds.
 func (o *Orchestrator) GetWant(ctx context.Context, request api.GetRequest) (api.Want, error) {
 	q := o.newQuery(ctx)
-	if wantOperations.isOperation(q, request.ID) {
+	if isOperation, err := wantOperations.isOperation(q, request.ID); err != nil {
+		return api.Want{}, err
+	} else if isOperation {
 		return wantOperations.getItem(q, request)
 	}
 	return getItem(q, describeWant, request)
@@ -141,7 +143,9 @@ func (o *Orchestrator) CancelWant(ctx context.Context, request api.CancelRequest
 		return api.Want{}, err
 	}
 	q := o.newQuery(ctx)
-	if wantOperations.isOperation(q, id) {
+	if isOperation, err := wantOperations.isOperation(q, id); err != nil {
+		return api.Want{}, err
+	} else if isOperation {
 		return wantOperations.cancelItem(q, id, request.Reason)
 	}
 	want, _, err := describeWant(q, o.config.Realm, id)
