@@ -43,6 +43,8 @@ type query struct {
 	// facts and evaluators cache loadEvaluator.
 	facts      *model.Facts
 	evaluators map[string]*model.Evaluator
+	// factsPosition is the position up to which facts, or the next ones if it is nil, reflect the local log.
+	factsPosition api.Position
 	// hasMirrorTimeout is true once a read has exceeded the timeout of limitMirrorReads.
 	hasMirrorTimeout bool
 	// earlyQuery caches readAheadFor, whose result has readsEarlyResults.

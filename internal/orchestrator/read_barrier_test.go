@@ -10,6 +10,7 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/orchestrator/buildtest"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
 
 // laggingStore is the store of a follower. It serves the embedded Store until a read barrier succeeds, and then current.
@@ -97,6 +98,45 @@ func TestQueriesDoNotReadStaleStateAfterAFailedReadBarrier(t *testing.T) {
 			requireCurrentOrUnavailable(hq, backup, (*Orchestrator).ListOperations, request)
 			requireCurrentOrUnavailable(hq, backup, (*Orchestrator).ListJobs, request)
 			requireCurrentOrUnavailable(hq, backup, (*Orchestrator).ListWorkers, request)
+		}
+	})
+}
+
+// pausingStore calls pause once, before the first read of stream.
+type pausingStore struct {
+	api.Store
+	stream string
+	pause  func()
+}
+
+func (s *pausingStore) ReadStream(ctx context.Context, request api.ReadStreamRequest) (api.StreamPage, error) {
+	if request.Stream == s.stream {
+		s.stream = ""
+		s.pause()
+	}
+	return s.Store.ReadStream(ctx, request)
+}
+
+func TestTaintThatEndsDuringAQueryDoesNotReachTheRebuiltInstance(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		site.applyJobs(newJob("a/{n}"), newJob("b/{n}", "a/{n}"))
+		site.startWorker("worker", 1)
+		for _, name := range []string{"site/a/1", "site/b/1"} {
+			firstRunID := site.build("site/b/1").RunID
+			site.stopNode()
+			batch := model.NewBatch("site", model.GenerateNonce())
+			batch.CreateTaint(api.NewID(), model.TaintCreated{Partition: "site/a/1"})
+			_, err := site.store.Append(t.Context(), batch.Appends()...)
+			require.NoError(t, err)
+
+			settings := site.settings
+			settings.Store = &pausingStore{Store: site.store, stream: model.PartitionStream(name), pause: func() {
+				site.startNode()
+				site.requireIdle()
+			}}
+			answer := call(t, New(settings).GetPartition, api.PartitionRequest{Partition: name})
+			require.NotEqual(t, firstRunID, site.getPartition("site/b/1").RunID)
+			require.Equal(t, api.PartitionBuilt, answer.State, name)
 		}
 	})
 }

@@ -12,12 +12,20 @@ import (
 )
 
 // evaluatePartition returns the result of the model.Evaluator at the end of this node's log.
+// The facts are at least as recent as the record of a local partition, or a taint that has ended would reach the rebuilt instance.
 func (q *query) evaluatePartition(name string) (model.Status, error) {
-	evaluator, err := q.loadEvaluator(partition.Realm(name))
-	if err != nil {
-		return model.Status{}, err
+	for owner := partition.Realm(name); ; {
+		evaluator, err := q.loadEvaluator(owner)
+		if err != nil {
+			return model.Status{}, err
+		}
+		status, err := evaluator.EvaluatePartition(name)
+		if owner != q.config.Realm || status.Head.Position <= q.factsPosition {
+			return status, err
+		}
+		q.facts, q.factsPosition = nil, status.Head.Position
+		clear(q.evaluators)
 	}
-	return evaluator.EvaluatePartition(name)
 }
 
 // evaluateWithSources is evaluatePartition for an answer about the partition, which reflects each source event at once.
@@ -45,7 +53,10 @@ func (q *query) loadEvaluator(owner string) (*model.Evaluator, error) {
 		return cached, nil
 	}
 	if q.facts == nil {
-		if err := q.withState(q.config.Realm, func(state *model.State) { q.facts = new(state.NewFacts()) }); err != nil {
+		if err := q.withState(q.config.Realm, func(state *model.State) {
+			q.facts = new(state.NewFacts())
+			q.factsPosition = max(q.factsPosition, state.Position)
+		}); err != nil {
 			return nil, err
 		}
 	}
