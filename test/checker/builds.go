@@ -2,6 +2,7 @@ package checker
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/kolvana/realmlog/api"
 )
@@ -45,13 +46,18 @@ func (c *originCheck) checkBuildQuery(operation *Operation) {
 		return (isTainted || slices.Contains(statesByLastType[eventType], query.State)) && c.log.partitionRunIDs[position] == query.RunID
 	}
 	hidden := c.log.streams[query.Stream]
+	mayBeEarly := c.mayBeEarlyResult(operation)
 	if query.State != "" {
 		version := slices.IndexFunc(hidden, causesState)
 		if version < 0 {
 			c.rejectOperation(PromiseBuildState, operation, "none of the %d events in the final log causes this state", len(hidden))
 			return
 		}
-		c.observePosition(operation.Realm, hidden[version], operation)
+		if mayBeEarly {
+			c.observeEarlyPosition(c.earlyResultFrontiers, hidden[version], operation)
+		} else {
+			c.observePosition(operation.Realm, hidden[version], operation)
+		}
 		hidden = slices.DeleteFunc(slices.Clone(hidden[version:]), causesState)
 	}
 	// Another realm may have made that taint itself, and not have its import yet.
@@ -59,12 +65,23 @@ func (c *originCheck) checkBuildQuery(operation *Operation) {
 		c.observePosition(operation.Realm, taintPosition, operation)
 	}
 	observed := c.findObservedPosition(operation.Realm, operation)
+	if mayBeEarly {
+		observed = max(observed, api.Position(c.earlyResultFrontiers[operation.Realm].findValueBefore(operation.Call)))
+	}
 	if query.State == string(api.PartitionBuilt) && operation.Realm == c.origin && 0 < taintPosition && taintPosition <= observed {
 		c.rejectOperation(PromiseBuildState, operation, "the taint at position %d reaches the instance, and %d was visible before the call", taintPosition, observed)
 	}
 	if len(hidden) > 0 && hidden[0] <= observed {
 		c.rejectOperation(PromiseBuildState, operation, "position %d changes the state, and %d was visible before the call", hidden[0], observed)
 	}
+}
+
+// mayBeEarlyResult reports whether the answer of operation can be ahead of the mirror. A realm that the origin
+// dials receives its partitions, and the outcomes of the wants that it has imported, ahead of a backlog.
+func (c *originCheck) mayBeEarlyResult(operation *Operation) bool {
+	_, name := api.SplitStream(operation.BuildQuery.Stream)
+	isDialed := len(c.manifest.Links) == 0 || slices.Contains(c.manifest.Links, Link{c.origin, operation.Realm})
+	return operation.Realm != c.origin && isDialed && (strings.HasPrefix(name, "build/partition/") || strings.HasPrefix(name, "build/want/@"))
 }
 
 // checkTaintIsPermanent refuses an instance that is built after its realm has answered that it is tainted.

@@ -92,6 +92,8 @@ type originCheck struct {
 	frontiers map[string]frontier
 	// priorityFrontiers has those that reads of priority streams have shown, which only such reads must include.
 	priorityFrontiers map[string]frontier
+	// earlyResultFrontiers is the same for the build queries for which mayBeEarlyResult is true.
+	earlyResultFrontiers map[string]frontier
 	// taintedTimes has, by reading realm and run ID, when an answer first said that the run is tainted.
 	taintedTimes map[[2]string]time.Duration
 	// openGroups has the operations of the groups that are still incomplete.
@@ -103,7 +105,8 @@ type originCheck struct {
 func (h *historyCheck) loadOrigin(realm string, visit func(*LogEvent)) (*originCheck, error) {
 	c := &originCheck{
 		historyCheck: h, origin: realm, log: newIndexedLog(h.logs[realm]),
-		priorityFrontiers: map[string]frontier{}, frontiers: map[string]frontier{}, openGroups: map[string][]*Operation{}, taintedTimes: map[[2]string]time.Duration{},
+		frontiers: map[string]frontier{}, priorityFrontiers: map[string]frontier{}, earlyResultFrontiers: map[string]frontier{},
+		openGroups: map[string][]*Operation{}, taintedTimes: map[[2]string]time.Duration{},
 	}
 	runs := newRunCheck(h.Report, realm)
 	err := readSection(h.directory, realm, SectionLog, func(event *LogEvent) {

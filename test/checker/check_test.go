@@ -337,3 +337,19 @@ func TestPriorityReadBindsOnlyLaterPriorityReads(t *testing.T) {
 	h.addRead(hq, streamA, 0)
 	require.ErrorContains(t, h.checkHistory(t).Err(), string(PromiseMonotonicReads))
 }
+
+func TestEarlyResultBindsOnlyLaterEarlyResults(t *testing.T) {
+	const stream = "site/build/partition/scope/p"
+	h := newTestHistory()
+	h.storeBuildEvents(stream, "run", "PartitionBuilding", "PartitionBuilt")
+	h.addBuildQueries(hq, stream, "run", "built")
+	h.addRead(hq, streamA, 1)
+	require.NoError(t, h.checkHistory(t).Err())
+
+	h.manifest.Links = []Link{{hq, site}}
+	require.ErrorContains(t, h.checkHistory(t).Err(), string(PromiseMonotonicReads), "a realm that dials gets no early result")
+
+	h.manifest.Links = []Link{{site, hq}}
+	h.addBuildQueries(hq, stream, "run", "building")
+	require.ErrorContains(t, h.checkHistory(t).Err(), string(PromiseBuildState))
+}

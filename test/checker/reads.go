@@ -14,6 +14,13 @@ func (c *originCheck) observePosition(realm string, position api.Position, opera
 	c.log.observedEnd = max(c.log.observedEnd, position)
 }
 
+// observeEarlyPosition is observePosition for an answer that can be ahead of the mirror. It raises only the entry of frontiers.
+func (c *originCheck) observeEarlyPosition(frontiers map[string]frontier, position api.Position, operation *Operation) {
+	position = c.log.findAppendEnd(position)
+	frontiers[operation.Realm] = frontiers[operation.Realm].raiseTo(uint64(position), operation.Return)
+	c.log.observedEnd = max(c.log.observedEnd, position)
+}
+
 // findObservedPosition returns the highest position that realm had shown before operation was called.
 func (c *originCheck) findObservedPosition(realm string, operation *Operation) api.Position {
 	return api.Position(c.frontiers[realm].findValueBefore(operation.Call))
@@ -69,9 +76,7 @@ func (c *originCheck) checkRead(operation *Operation) {
 	switch {
 	case len(visible) == 0:
 	case hasPriority:
-		position := c.log.findAppendEnd(visible[len(visible)-1])
-		c.priorityFrontiers[operation.Realm] = c.priorityFrontiers[operation.Realm].raiseTo(uint64(position), operation.Return)
-		c.log.observedEnd = max(c.log.observedEnd, position)
+		c.observeEarlyPosition(c.priorityFrontiers, visible[len(visible)-1], operation)
 	default:
 		c.observePosition(operation.Realm, visible[len(visible)-1], operation)
 	}
