@@ -35,6 +35,8 @@ func init() {
 	flag.BoolVar(&soakPlan.packsArchive, "pack-archive", false, "store packed groups in the archive of -retention")
 	flag.BoolVar(&soakPlan.exportsHalf, "export-half", false, "export half of the streams of headquarters; requires -workers 0 and no -extended-rate")
 	flag.BoolVar(&soakPlan.hasPriority, "priority", false, "give priority to a part of the streams of the sites; use it with link faults and large batches")
+	flag.BoolVar(&soakPlan.hasKafkaConsumer, "kafka", false, "read all partitions of headquarters with a Kafka consumer; requires no -extended-rate")
+	flag.DurationVar(&soakPlan.commitInterval, "commit-interval", 0, "commit_interval of every node")
 	flag.IntVar(&soakPlan.nodeCores, "node-cores", 0, "GOMAXPROCS of a site node; 0 derives it from the size of the fleet")
 	flag.IntVar(&soakPlan.Workers, "workers", 2, "workers per realm; 0 disables builds")
 	flag.Float64Var(&soakPlan.extendedRate, "extended-rate", 0, "further requests per second and realm, of all forms and through all interfaces; above 0 it enables TLS")

@@ -3,19 +3,8 @@ package fault
 import (
 	"testing"
 
-	"github.com/kolvana/realmlog/internal/node"
 	"github.com/kolvana/realmlog/test/harness"
 )
-
-func configurePlacement(options *harness.Options) {
-	configureOthers := options.ConfigureNode
-	options.ConfigureNode = func(config *node.Config) {
-		config.MinPlacedEvents = 1
-		if configureOthers != nil {
-			configureOthers(config)
-		}
-	}
-}
 
 func TestPromisesHoldForPlacedMirrors(t *testing.T) {
 	t.Parallel()

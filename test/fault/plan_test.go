@@ -20,6 +20,7 @@ import (
 	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/fleet"
 	"github.com/kolvana/realmlog/internal/fleet/linkproxy"
+	"github.com/kolvana/realmlog/internal/node"
 	"github.com/kolvana/realmlog/test/checker"
 	"github.com/kolvana/realmlog/test/checker/traffic"
 	"github.com/kolvana/realmlog/test/harness"
@@ -74,6 +75,8 @@ type plan struct {
 	hasGroupsAndPositions bool
 	// hasKafkaConsumer reads all partitions of headquarters.
 	hasKafkaConsumer bool
+	// commitInterval is the commit_interval of every node.
+	commitInterval time.Duration
 	// nodeCores is as in harness.Options.
 	nodeCores int
 	// extendedRate, if positive, enables TLS and a traffic.ExtendedWorkload of that rate.
@@ -176,12 +179,26 @@ func runPlan(t *testing.T, p plan) *checker.Report {
 func (i *injector) startFleet(options harness.Options) {
 	options.Executable = cmp.Or(i.previousExecutable, i.executable)
 	if i.placesMirrors {
-		configurePlacement(&options)
+		addNodeEditor(&options, func(config *node.Config) { config.MinPlacedEvents = 1 })
+	}
+	if i.commitInterval > 0 {
+		addNodeEditor(&options, func(config *node.Config) { config.CommitInterval = i.commitInterval })
 	}
 	i.local = harness.Start(i.t, options)
 	if i.hasClass(classFull) {
 		require.False(i.t, i.hasClass(classDisk) || i.hasClass(classMember), "class %q excludes those that remove data directories", classFull)
 		mountSmallDisks(i.t, i.local)
+	}
+}
+
+// addNodeEditor makes options call editConfig before its earlier ConfigureNode.
+func addNodeEditor(options *harness.Options, editConfig func(*node.Config)) {
+	configureOthers := options.ConfigureNode
+	options.ConfigureNode = func(config *node.Config) {
+		editConfig(config)
+		if configureOthers != nil {
+			configureOthers(config)
+		}
 	}
 }
 

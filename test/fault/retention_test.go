@@ -19,15 +19,11 @@ const deletionPollInterval = time.Second
 
 // configureRetention makes every node delete each file soon after it is archived.
 func configureRetention(t *testing.T, options *harness.Options, config *traffic.Config, packsSegments bool) {
-	configureOthers := options.ConfigureNode
 	options.ArchiveURL, config.HasRetention = "file://"+t.TempDir(), true
-	options.ConfigureNode = func(config *node.Config) {
+	addNodeEditor(options, func(config *node.Config) {
 		config.Retention = store.RetentionConfig{MaxBytes: store.MinRetentionBytes, MaxAge: time.Millisecond}
 		config.Archive.Packed = packsSegments && config.Archive.URL != ""
-		if configureOthers != nil {
-			configureOthers(config)
-		}
-	}
+	})
 }
 
 func hasDeletedOwnEvents(status api.Status) bool {
