@@ -76,7 +76,7 @@ func (s *Store) storeCopies(ctx context.Context, instance api.Instance, data []b
 	})
 }
 
-// loadFromRealm returns api.CodeNotFound only if the nodes that have not answered cannot have all copies.
+// loadFromRealm returns the chunk from any node, or else the result of describeAbsence.
 func (s *Store) loadFromRealm(ctx context.Context, instance api.Instance, hash string) ([]byte, error) {
 	return runLimited(ctx, s.transfers, func() ([]byte, error) {
 		request := newRequest(pb.Operation_OPERATION_LOAD, instance, hash)
@@ -100,9 +100,14 @@ func (s *Store) loadFromRealm(ctx context.Context, instance api.Instance, hash s
 				failures = append(failures, err)
 			}
 		}
-		if len(failures) >= copyCount || len(candidates) == 0 {
-			return nil, api.Errorf(api.CodeUnavailable, "no reachable node of realm %q has chunk %s of the output of %s: %v", s.config.Realm, hash, instance.Partition, failures)
-		}
-		return nil, api.Errorf(api.CodeNotFound, "the output that run %.100s wrote for %s is lost or replaced: realm %q lacks its chunk %s; if it is current, taint it to build it again", instance.RunID, instance.Partition, s.config.Realm, hash)
+		return nil, s.describeAbsence(instance, hash, failures, len(candidates), copyCount)
 	})
+}
+
+// describeAbsence returns api.CodeNotFound only if the nodes that have answered with failures cannot have all copies of the chunk.
+func (s *Store) describeAbsence(instance api.Instance, hash string, failures []error, memberCount, copyCount int) error {
+	if len(failures) >= copyCount || memberCount == 0 {
+		return api.Errorf(api.CodeUnavailable, "no reachable node of realm %q has chunk %s of the output of %s: %v", s.config.Realm, hash, instance.Partition, failures)
+	}
+	return api.Errorf(api.CodeNotFound, "the output that run %.100s wrote for %s is lost or replaced: realm %q lacks its chunk %s; if it is current, taint it to build it again", instance.RunID, instance.Partition, s.config.Realm, hash)
 }

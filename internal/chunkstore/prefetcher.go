@@ -3,6 +3,7 @@ package chunkstore
 import (
 	"cmp"
 	"context"
+	"iter"
 	"log/slog"
 	"maps"
 	"slices"
@@ -137,41 +138,64 @@ func (s *Store) listDeclared(ctx context.Context, previous map[string]declaredPa
 	}
 	declared := map[string]declaredPartition{}
 	for _, prefix := range s.listInputPrefixes(jobs) {
-		realm, path := api.SplitStream(prefix)
-		request := api.ListStreamsRequest{Prefix: model.KindPartition.Stream(realm, path), Stale: true}
-		for list := (api.StreamList{}); !list.End; {
-			if list, err = s.config.Log.ListStreams(ctx, request); api.IsTransient(err) || ctx.Err() != nil {
-				return declared, cmp.Or(err, ctx.Err())
+		for stream, err := range s.listPartitions(ctx, prefix, true) {
+			if err != nil && (api.IsTransient(err) || ctx.Err() != nil) {
+				return declared, err
 			} else if err != nil {
 				break // A prefix that is not exported must not stop the others.
 			}
-			for _, stream := range list.Streams {
-				_, path := model.SplitStream(stream.Stream)
-				request.After = stream.Stream
-				if name := realm + "/" + path; s.isDeclared(jobs, name) {
-					declared[name] = refreshDeclared(s.newReader(ctx), name, stream.LastVersion, previous[name])
-				}
+			if name := stream.name; s.isDeclared(jobs, name) {
+				declared[name], _ = refreshDeclared(s.newReader(ctx), stream, previous[name]) // The next listing repeats a failed read.
 			}
 		}
 	}
 	return declared, nil
 }
 
-// refreshDeclared returns known if the stream of the partition name has not changed, or cannot be read now.
-func refreshDeclared(reader model.Reader, name string, lastVersion api.Version, known declaredPartition) declaredPartition {
-	if known.eventCount == lastVersion+1 {
-		return known
+// partitionStream is a partition, and the count of its records.
+type partitionStream struct {
+	name       string
+	eventCount api.Version
+}
+
+// listPartitions yields the partitions whose names start with prefix, which includes their realm. An error is the last item.
+func (s *Store) listPartitions(ctx context.Context, prefix string, isStale bool) iter.Seq2[partitionStream, error] {
+	return func(yield func(partitionStream, error) bool) {
+		realm, path := api.SplitStream(prefix)
+		for request := (api.ListStreamsRequest{Prefix: model.KindPartition.Stream(realm, path), Stale: isStale}); ; {
+			list, err := s.config.Log.ListStreams(ctx, request)
+			if err = cmp.Or(err, ctx.Err()); err != nil {
+				yield(partitionStream{}, err)
+				return
+			}
+			for _, stream := range list.Streams {
+				request.After = stream.Stream
+				if _, path := model.SplitStream(stream.Stream); !yield(partitionStream{realm + "/" + path, stream.LastVersion + 1}, nil) {
+					return
+				}
+			}
+			if list.End {
+				return
+			}
+		}
 	}
-	input, err := readLastSuccess(reader, name)
+}
+
+// refreshDeclared returns known if stream has not changed, and with an error.
+func refreshDeclared(reader model.Reader, stream partitionStream, known declaredPartition) (declaredPartition, error) {
+	if known.eventCount == stream.eventCount {
+		return known, nil
+	}
+	input, err := readLastSuccess(reader, stream.name)
 	if model.IgnoreDeleted(err) != nil {
-		return known
+		return known, err
 	}
-	known = declaredPartition{eventCount: lastVersion + 1, input: input}
+	known = declaredPartition{eventCount: stream.eventCount, input: input}
 	if input.Output.IsChunked() {
-		last, _, _ := reader.ReadEvent(model.PartitionStream(name), api.StreamEnd) // It only orders the fetches.
+		last, _, _ := reader.ReadEvent(model.PartitionStream(stream.name), api.StreamEnd) // It only orders the fetches.
 		known.rank = last.Position
 	}
-	return known
+	return known, nil
 }
 
 // listInputPrefixes returns the text before the first variable or range of each input in an upstream realm.

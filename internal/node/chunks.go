@@ -8,6 +8,8 @@ import (
 	"github.com/kolvana/realmlog/internal/chunkstore"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 	"github.com/kolvana/realmlog/internal/server/service"
+	"github.com/kolvana/realmlog/internal/shipping"
+	"github.com/kolvana/realmlog/internal/store"
 )
 
 // openChunkStore requires the service.
@@ -27,4 +29,15 @@ func (n *node) openChunkStore(peers routedNetwork) {
 		},
 		ReadActiveJobs: func(ctx context.Context) (model.JobSet, error) { return n.orchestrator.ReadActiveJobs(ctx) },
 	})
+}
+
+// primary is the realm that a standby mirrors, with its events and its large outputs.
+type primary struct {
+	*shipping.Shipper
+	*chunkstore.OutputFetcher
+}
+
+// newPrimary returns the store.Primary for one promotion.
+func (n *node) newPrimary() store.Primary {
+	return primary{n.shipper, n.chunkStore.NewOutputFetcher(n.roles.Primary)}
 }

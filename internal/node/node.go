@@ -169,7 +169,7 @@ func (n *node) openComponents() (err error) {
 		Leadership: n.readLeadership, Now: n.store.Consensus().Now,
 		HeartbeatInterval: config.Builds.HeartbeatInterval, LeaseTimeout: config.Builds.LeaseTimeout,
 		TrustedRealms: config.Builds.TrustedRealms, AreExported: n.shipper.ArePartitionsExported, ReadBuildState: n.store.ReadBuildState, ReadListStart: n.store.ReadListStart,
-		HidesLineage: n.shipper.HidesLineage, AwaitsOutput: n.chunkStore.AwaitsOutput, LacksOutput: n.chunkStore.LacksOutput,
+		HidesLineage: n.shipper.HidesLineage, AwaitsOutput: n.chunkStore.AwaitsOutput, LacksOutput: n.chunkStore.LacksOutput, VerifyOutput: n.chunkStore.VerifyOutput,
 		FS: &n.environment.disk, Directory: filepath.Join(config.DataDirectory, "builds"), DeclareOrigin: n.shipper.DeclareOrigin,
 		ReadView:            func() orchestrator.StoreView { return n.store.View() },
 		ListAbandonedRanges: n.store.ListAbandonedRanges,

@@ -27,7 +27,7 @@ const (
 )
 
 func (n *node) connectAPIs() {
-	n.backend, n.builds, n.maintenance = n.service, n.orchestrator, service.NewMaintenance(n.store, n.shipper)
+	n.backend, n.builds, n.maintenance = n.service, n.orchestrator, service.NewMaintenance(n.store, n.shipper, n.newPrimary)
 	n.administration, n.chunks = n.directory, n.chunkStore
 	if n.authority.RequiresCredentials() {
 		n.backend, n.builds, n.maintenance = auditing.NewBackend(n.backend, n.audit), auditing.NewBuilds(n.builds, n.audit), auditing.NewMaintenance(n.maintenance, n.audit)

@@ -48,6 +48,8 @@ type Config struct {
 	HidesLineage func(realms []string, partition string) (bool, error)
 	// AwaitsOutput and LacksOutput are as in scheduler.Environment.
 	AwaitsOutput, LacksOutput func(input model.Input) bool
+	// VerifyOutput returns nil if the realm has every chunk of the local output input, and api.CodeNotFound if it has lost one. Nil means always.
+	VerifyOutput func(ctx context.Context, input model.Input) error
 	// ListAbandonedRanges is as in scheduler.Environment.
 	ListAbandonedRanges func() []api.LostRange
 	// ReadView returns the current view of Store. If it is nil, every read counts as local, and every mirror that has grown as changed.
@@ -69,6 +71,7 @@ type Orchestrator struct {
 	fold   *fold
 	// sourceChecker is guarded by the lock of fold.
 	sourceChecker sourceChecker
+	outputChecker outputChecker
 	// fetches has the background reads of every scheduler.
 	fetches sync.WaitGroup
 	// createdAt is the origin of the scheduler's monotonic time.
@@ -87,6 +90,7 @@ func New(config Config) *Orchestrator {
 	return &Orchestrator{
 		config: config, fold: &fold{config: config, lock: semaphore.NewWeighted(1)}, createdAt: time.Now(),
 		sourceChecker: sourceChecker{store: config.Store, checks: make(map[string]sourceCheck)},
+		outputChecker: outputChecker{verifyOutput: config.VerifyOutput, states: make(map[api.Instance]scheduler.OutputState)},
 	}
 }
 
@@ -109,6 +113,7 @@ func (o *Orchestrator) Run(ctx context.Context) error {
 	group.Go(func() { repeatStep(ctx, o.followLog) })
 	repeatStep(ctx, o.scheduleWhileLeader)
 	o.sourceChecker.group.Wait()
+	o.outputChecker.group.Wait()
 	o.fetches.Wait()
 	group.Wait()
 	return nil
@@ -232,6 +237,9 @@ func (o *Orchestrator) newEnvironment(ctx context.Context, prefetcher *prefetche
 			return o.config.Store.ListStreams(ctx, request)
 		},
 		ReadTopology: func() (model.Topology, error) { return o.readStaleTopology(ctx) },
+	}
+	if o.config.VerifyOutput != nil {
+		environment.CheckOutput = func(input model.Input) scheduler.OutputState { return o.outputChecker.pollCheck(ctx, input) }
 	}
 	if o.config.ReadView != nil {
 		reader.view, environment.Prefetcher = o.config.ReadView(), prefetcher

@@ -21,6 +21,8 @@ const (
 	// handoverTimeout bounds the catch-up with a primary that stays linked, and then its handover.
 	handoverTimeout      = 30 * time.Second
 	handoverPollInterval = 50 * time.Millisecond
+	// maxCatchUpRounds bounds the fetches of outputs before the handover, for a primary that keeps building new ones.
+	maxCatchUpRounds     = 4
 	demotionPollInterval = 250 * time.Millisecond
 	// commitBroadcastDelay covers one heartbeat. A follower that misses it learns of the commit after the next election.
 	commitBroadcastDelay = 200 * time.Millisecond
@@ -55,6 +57,8 @@ type Primary interface {
 	IsPrimaryLinked() bool
 	// AwaitCatchUp returns nil once the standby has the events that the primary has now.
 	AwaitCatchUp(ctx context.Context) error
+	// FetchOutputs succeeds once the standby has the large outputs that are current in its mirror of the primary.
+	FetchOutputs(ctx context.Context) (fetchedCount int, _ error)
 	// RequestHandover ends the history of the primary, and returns its final position once the standby has all its events.
 	RequestHandover(ctx context.Context) (api.Position, error)
 }
@@ -83,7 +87,7 @@ func (s *Store) Promote(ctx context.Context, request api.PromoteRequest, primary
 	if planned.IsLossless {
 		change.FinalPosition, err = awaitHandover(ctx, primary, roles.Primary)
 		if err != nil && (request.Planned || primary.IsPrimaryLinked() || ctx.Err() != nil) {
-			return api.Promotion{}, api.Errorf(api.CodeFailedPrecondition, "nothing is promoted, and --force would accept the loss of the latest events; %v", err)
+			return api.Promotion{}, api.Errorf(api.CodeFailedPrecondition, "nothing is promoted, and --force would accept the loss of the latest events and outputs; %v", err)
 		}
 		if planned, err = s.planPromotion(ctx, request.Force); err != nil {
 			return api.Promotion{}, err
@@ -94,24 +98,10 @@ func (s *Store) Promote(ctx context.Context, request api.PromoteRequest, primary
 	return planned, s.commit(ctx, s.machine.View().EncodeRoleChange(change))
 }
 
-// awaitHandover fences primary, which serves realm, only after a catch-up, so that its appends do not pause for the standby's backlog.
+// awaitHandover succeeds once the standby has every event and every current output of primary, which serves realm. It fences primary only
+// after a catch-up, so that appends do not pause for the standby's backlog. With an error, finalPosition is 0 unless only outputs are missing.
 func awaitHandover(ctx context.Context, primary Primary, realm string) (finalPosition api.Position, _ error) {
-	if err := repeatWhileLinked(ctx, primary, primary.AwaitCatchUp); err != nil {
-		return 0, fmt.Errorf("the standby has not caught up, so this request has not fenced realm %q: %w", realm, err)
-	}
-	err := repeatWhileLinked(ctx, primary, func(ctx context.Context) (err error) {
-		finalPosition, err = primary.RequestHandover(ctx)
-		return err
-	})
-	if err != nil {
-		return 0, fmt.Errorf("realm %q may refuse appends until the request is repeated: %w", realm, err)
-	}
-	return finalPosition, nil
-}
-
-// repeatWhileLinked calls step until it succeeds, primary is not linked, or handoverTimeout has passed.
-func repeatWhileLinked(ctx context.Context, primary Primary, step func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
 		for primary.IsPrimaryLinked() && ctx.Err() == nil {
@@ -119,11 +109,44 @@ func repeatWhileLinked(ctx context.Context, primary Primary, step func(context.C
 		}
 		cancel()
 	}()
-	for {
-		if err := step(ctx); err == nil || notify.Sleep(ctx, handoverPollInterval) != nil {
+	var fetchedCount int
+	// The time of a transfer depends on the size of the outputs, so handoverTimeout does not interrupt it.
+	fetchOutputs := func(context.Context) (err error) {
+		fetchedCount, err = primary.FetchOutputs(ctx)
+		return err
+	}
+	for range maxCatchUpRounds {
+		if err := completeSteps(ctx, primary.AwaitCatchUp, fetchOutputs); err != nil {
+			return 0, fmt.Errorf("the standby has not caught up, so this request has not fenced realm %q: %w", realm, err)
+		}
+		if fetchedCount == 0 {
+			break
+		}
+	}
+	requestHandover := func(ctx context.Context) (err error) {
+		finalPosition, err = primary.RequestHandover(ctx)
+		return err
+	}
+	if err := completeSteps(ctx, requestHandover, fetchOutputs); err != nil {
+		return finalPosition, fmt.Errorf("realm %q may refuse appends until the request is repeated: %w", realm, err)
+	}
+	return finalPosition, nil
+}
+
+// completeSteps repeats each of steps in turn until it succeeds. It fails once one has not succeeded within handoverTimeout.
+func completeSteps(ctx context.Context, steps ...func(context.Context) error) error {
+	for _, step := range steps {
+		stepContext, cancel := context.WithTimeout(ctx, handoverTimeout)
+		err := step(stepContext)
+		for err != nil && notify.Sleep(stepContext, handoverPollInterval) == nil {
+			err = step(stepContext)
+		}
+		cancel()
+		if err != nil {
 			return err
 		}
 	}
+	return nil
 }
 
 func (s *Store) planPromotion(ctx context.Context, isForced bool) (planned api.Promotion, err error) {

@@ -46,8 +46,12 @@ func (f outputFleet) applyJobs(jobs ...api.Job) {
 }
 
 // buildPartition returns the output of partition once a want in realm is satisfied.
-func (f outputFleet) buildPartition(realm, partition string) (output api.OutputContent) {
-	builds, id := f.NewClient(realm), api.NewID()
+func (f outputFleet) buildPartition(realm, partition string) api.OutputContent {
+	return f.buildPartitionWith(f.NewClient(realm), partition)
+}
+
+func (f outputFleet) buildPartitionWith(builds api.Builds, partition string) (output api.OutputContent) {
+	id := api.NewID()
 	var want api.Want
 	harness.WaitUntil(f.t, func(ctx context.Context) (err error) {
 		if want, err = builds.CreateWant(ctx, api.CreateWantRequest{ID: id, Partition: partition}); err == nil {
@@ -167,25 +171,6 @@ func TestSiteFetchesADeclaredDirectoryAheadAndBuildsWhileCutOff(t *testing.T) {
 	f.Cut(outputSite)
 	hq := f.NewClient(fleet.HQ)
 	f.requireContent(copied, func(ctx context.Context) (io.ReadCloser, error) { return hq.OpenOutput(ctx, copied) })
-}
-
-func TestPromotedStandbyHasTheOutputsOfHeadquarters(t *testing.T) {
-	t.Parallel()
-	f := startOutputFleet(t, harness.Shape{HQNodes: 1, HasStandby: true, Workers: 1})
-	f.applyJobs(newOutputJob("model", `mkdir "$REALMLOG_OUTPUT"; head -c 1200000 /dev/urandom > "$REALMLOG_OUTPUT/weights"`))
-	model := f.buildPartition(fleet.HQ, "hq/model")
-	f.waitUntilFetched(fleet.Standby)
-	f.WaitForMirror(fleet.Standby, fleet.HQ)
-
-	f.Kill("hq-1")
-	harness.WaitUntil(t, func(context.Context) error {
-		if result := f.RunCommand(fleet.Standby, "promote", "--yes", "--force"); result.ExitCode != 0 {
-			return errors.New(result.Stderr)
-		}
-		return nil
-	})
-	promoted := exportFleet{restoreFleet{t: t, Fleet: f.Fleet}}.connectBothDataCentres()
-	f.requireContent(model, func(ctx context.Context) (io.ReadCloser, error) { return promoted.OpenOutput(ctx, model) })
 }
 
 func TestOneRunFindsAllItsLostInputs(t *testing.T) {

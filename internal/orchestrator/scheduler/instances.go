@@ -13,7 +13,7 @@ type instanceUse int
 
 const (
 	useNow instanceUse = iota
-	// useAfterPoll waits for the search for late events, or for a confirmation.
+	// useAfterPoll waits for the search for late events, for a confirmation, or for the check of the output.
 	useAfterPoll
 	// useAfterInputs waits for the stale inputs, whose replacement would make the instance directly stale.
 	useAfterInputs
@@ -22,6 +22,9 @@ const (
 
 // classifyUse returns the use for want of the valid instance in status, and the coverage with which useNow holds.
 func (s *wantScheduler) classifyUse(want *model.Want, status *model.Status) (instanceUse, coverage, error) {
+	if isStored, err := s.verifyInheritedOutput(want.Partition, status.Instance); !isStored {
+		return useAfterPoll, coverage{}, err
+	}
 	required := selectRequirement([]*model.Want{want})
 	covered, mayBeStale, err := s.coverInstance(want.Partition, status, required)
 	isObligation := want.IsRepetition()

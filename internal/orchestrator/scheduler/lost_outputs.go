@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
 
@@ -12,8 +13,42 @@ const maxRebuildsPerTaint = 24
 
 var lostOutputKey = model.Key{Kind: model.KindScheduler, Name: "lost outputs"}
 
-// taintLostInputs reports whether one of inputs has lost its output. The taint rebuilds its other consumers too, because the
-// new output may differ. A round creates one such taint, so that the next one finds the input invalid.
+// OutputState is the result of Environment.CheckOutput.
+type OutputState int
+
+// The values of OutputState.
+const (
+	OutputUnverified OutputState = iota
+	OutputStored
+	OutputLost
+)
+
+// verifyInheritedOutput reports whether the output of the instance of the partition name may satisfy a want, and taints it if it is lost.
+// A promotion or a restore can keep the record of an output without its chunks. So those of a run that began in an earlier history are checked.
+func (s *wantScheduler) verifyInheritedOutput(name string, instance model.PartitionHead) (isStored bool, _ error) {
+	if s.environment.CheckOutput == nil || !instance.Output.IsChunked() {
+		return true, nil
+	}
+	start, err := s.lineage.ReadStart(name, instance)
+	if err != nil {
+		return false, err
+	}
+	// The check is also right if the start of the history is unreadable.
+	if history, found, _ := s.environment.Reader.ReadEvent(model.HistoryStream(s.state.Realm), api.StreamEnd); found && history.Position < start.Position {
+		return true, nil
+	}
+	state := s.environment.CheckOutput(model.Input{Instance: api.Instance{Partition: name, RunID: instance.RunID}, Output: instance.Output})
+	if state == OutputStored {
+		return true, nil
+	}
+	s.staleWaiters.push(newPartitionKey(name))
+	if state == OutputLost && s.countOpen(model.KindTaint) < model.MaxOpenTaints/4 {
+		s.taintLostOutputs(name, []string{strings.TrimPrefix(name, s.state.Realm+"/")})
+	}
+	return false, nil
+}
+
+// taintLostInputs reports whether one of inputs has lost its output.
 func (s *wantScheduler) taintLostInputs(name string, target *model.Target, inputs []model.Input) (found bool) {
 	var paths []string
 	for _, input := range inputs {
@@ -21,16 +56,21 @@ func (s *wantScheduler) taintLostInputs(name string, target *model.Target, input
 			paths = append(paths, strings.TrimPrefix(input.Partition, s.state.Realm+"/"))
 		}
 	}
-	if len(paths) == 0 {
-		return false
+	if len(paths) > 0 {
+		s.taintLostOutputs(name, paths)
 	}
+	return len(paths) > 0
+}
+
+// taintLostOutputs rebuilds the local partitions at paths, for which the partition name waits. The taint rebuilds their other consumers
+// too, because the new output may differ. A round creates one such taint, so that the next one finds the partitions invalid.
+func (s *wantScheduler) taintLostOutputs(name string, paths []string) {
 	s.timers.put(name, s.environment.RealmTime)
 	if !s.decided[lostOutputKey] && !s.isDelayed(lostOutputKey) {
 		s.addDecision(lostOutputKey).CreateTaint(model.GeneratedIDPrefix+"lost:"+s.generateID(), model.TaintCreated{
 			Partition: s.state.Realm + "/" + formatList(paths), Reason: model.LostReason,
 		})
 	}
-	return true
 }
 
 func formatList(paths []string) string {

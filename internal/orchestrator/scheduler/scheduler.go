@@ -77,6 +77,8 @@ type Environment struct {
 	// AwaitsOutput reports whether the realm has yet to fetch the chunks of input, and has that done. Nil means never.
 	// LacksOutput starts no fetch, and is also true after one has failed. It is nil if AwaitsOutput is.
 	AwaitsOutput, LacksOutput func(input model.Input) bool
+	// CheckOutput starts or polls a check that the realm has every chunk of the local output input. Nil means OutputStored.
+	CheckOutput func(input model.Input) OutputState
 	// HidesLineage reports whether one of realms may get the local partition, but not every other one. Nil means never.
 	HidesLineage func(realms []string, partition string) (bool, error)
 }

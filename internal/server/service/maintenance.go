@@ -14,14 +14,15 @@ import (
 // MaxConcurrentBackups bounds the memory of the backups of one node, each of which holds a chunk until its client has read it.
 const MaxConcurrentBackups = 64
 
-// NewMaintenance returns the api.Maintenance of a node.
-func NewMaintenance(local *store.Store, shipper *shipping.Shipper) api.Maintenance {
-	return maintenance{Store: local, shipper: shipper, backupSlots: semaphore.NewWeighted(MaxConcurrentBackups)}
+// NewMaintenance returns the api.Maintenance of a node. It calls newPrimary for each promotion.
+func NewMaintenance(local *store.Store, shipper *shipping.Shipper, newPrimary func() store.Primary) api.Maintenance {
+	return maintenance{Store: local, shipper: shipper, newPrimary: newPrimary, backupSlots: semaphore.NewWeighted(MaxConcurrentBackups)}
 }
 
 type maintenance struct {
 	*store.Store
 	shipper     *shipping.Shipper
+	newPrimary  func() store.Primary
 	backupSlots *semaphore.Weighted
 }
 
@@ -38,7 +39,7 @@ func (m maintenance) Restore(ctx context.Context, request api.RestoreRequest, in
 }
 
 func (m maintenance) Promote(ctx context.Context, request api.PromoteRequest) (api.Promotion, error) {
-	return m.Store.Promote(ctx, request, m.shipper)
+	return m.Store.Promote(ctx, request, m.newPrimary())
 }
 
 // FenceMirror refuses to cut off a realm that is evidently still running.

@@ -1,0 +1,94 @@
+package orchestrator
+
+import (
+	"context"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
+)
+
+// testHistoryStream stands for the history stream, to which no client can append.
+const testHistoryStream = "site/history"
+
+// historyStore reads testHistoryStream instead of the history stream.
+type historyStore struct{ api.Store }
+
+func (s historyStore) ReadStream(ctx context.Context, request api.ReadStreamRequest) (api.StreamPage, error) {
+	if request.Stream == model.HistoryStream("site") {
+		request.Stream = testHistoryStream
+	}
+	return s.Store.ReadStream(ctx, request)
+}
+
+// buildChunkedOutputs makes every run write chunks, and passes their checks to verifyOutput.
+func (r *testRealm) buildChunkedOutputs(verifyOutput func(model.Input) error) {
+	r.settings.VerifyOutput = func(_ context.Context, input model.Input) error { return verifyOutput(input) }
+	r.settings.Store = historyStore{r.store}
+	r.recordNewHistory()
+	r.restartNode()
+	hash := strings.Repeat("0", 64)
+	r.setBehavior(func(*model.RunScheduled) (time.Duration, model.RunOutcome) {
+		return time.Minute, model.RunOutcome{State: api.RunSucceeded, Output: &api.Output{URI: api.ChunkTree{Root: hash}.FormatURI(hash)}}
+	})
+	r.startWorker("worker", 4)
+}
+
+// recordNewHistory appends the event with which a history starts.
+func (r *testRealm) recordNewHistory() {
+	r.appendRaw(testHistoryStream, api.NewEvent{Type: "RealmRestored", Data: []byte("{}")})
+}
+
+func TestOutputThatANewHistoryLacksIsRebuiltForAWant(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		var isReachable atomic.Bool
+		var checkCount atomic.Int64
+		site.buildChunkedOutputs(func(input model.Input) error {
+			checkCount.Add(1)
+			switch {
+			case !isReachable.Load():
+				return api.Errorf(api.CodeUnavailable, "two nodes do not answer")
+			case input.Partition == "site/model/kept":
+				return nil
+			}
+			return api.Errorf(api.CodeNotFound, "the realm lacks a chunk")
+		})
+		site.applyJobs(newJob("model/{name}"), newJob("report/{name}", "model/{name}"))
+		kept, lost := site.build("site/model/kept"), site.build("site/model/lost")
+		site.build("site/report/lost")
+		require.Zero(t, checkCount.Load(), "the outputs of the current history need no check")
+
+		site.recordNewHistory()
+		keptID, lostID := site.createWant("site/model/kept"), site.createWant("site/model/lost")
+		advanceTime(10 * time.Minute)
+		for _, id := range []string{keptID, lostID} {
+			require.False(t, site.getWant(id).State.IsTerminal(), "the result of the check is unknown")
+		}
+
+		isReachable.Store(true)
+		require.Equal(t, kept.RunID, site.awaitWant(keptID, api.WantSatisfied).RunID)
+		require.NotEqual(t, lost.RunID, site.awaitWant(lostID, api.WantSatisfied).RunID)
+		advanceTime(10 * time.Minute)
+		site.requireIdle()
+		for partition, runCount := range map[string]int{"site/model/kept": 1, "site/model/lost": 2, "site/report/lost": 2} {
+			site.requireRunCount(partition, runCount)
+		}
+	})
+}
+
+func TestOutputOfARunThatSpansTwoHistoriesIsChecked(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		site.buildChunkedOutputs(func(model.Input) error { return api.Errorf(api.CodeNotFound, "the realm lacks a chunk") })
+		site.applyJobs(newJob("model"))
+		id := site.createWant("site/model")
+		advanceTime(30 * time.Second)
+		site.recordNewHistory()
+		site.awaitWant(id, api.WantSatisfied)
+		site.requireRunCount("site/model", 2)
+	})
+}

@@ -1,0 +1,96 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/notify"
+)
+
+const testFinalPosition api.Position = 7
+
+// scriptedPrimary records the calls of a handover.
+type scriptedPrimary struct {
+	isUnlinked   atomic.Bool
+	calls        []string
+	fetchOutputs func(ctx context.Context, callIndex int) (int, error)
+	fetchCount   int
+}
+
+func (p *scriptedPrimary) IsPrimaryLinked() bool { return !p.isUnlinked.Load() }
+
+func (p *scriptedPrimary) AwaitCatchUp(context.Context) error {
+	p.calls = append(p.calls, "events")
+	return nil
+}
+
+func (p *scriptedPrimary) FetchOutputs(ctx context.Context) (int, error) {
+	p.calls = append(p.calls, "outputs")
+	p.fetchCount++
+	return p.fetchOutputs(ctx, p.fetchCount-1)
+}
+
+func (p *scriptedPrimary) RequestHandover(context.Context) (api.Position, error) {
+	p.calls = append(p.calls, "fence")
+	return testFinalPosition, nil
+}
+
+func runHandover(t *testing.T, primary *scriptedPrimary) (finalPosition api.Position, err error) {
+	synctest.Test(t, func(t *testing.T) { finalPosition, err = awaitHandover(t.Context(), primary, "hq") })
+	return finalPosition, err
+}
+
+func TestHandoverFetchesOutputsBeforeAndAfterTheFence(t *testing.T) {
+	primary := &scriptedPrimary{fetchOutputs: func(ctx context.Context, callIndex int) (int, error) {
+		if callIndex == 0 {
+			return 1, notify.Sleep(ctx, 10*handoverTimeout)
+		}
+		return 0, nil
+	}}
+	finalPosition, err := runHandover(t, primary)
+	require.NoError(t, err)
+	require.Equal(t, testFinalPosition, finalPosition)
+	require.Equal(t, "events outputs events outputs fence outputs", strings.Join(primary.calls, " "))
+}
+
+func TestHandoverEndsAlthoughThePrimaryKeepsBuilding(t *testing.T) {
+	primary := &scriptedPrimary{fetchOutputs: func(context.Context, int) (int, error) { return 1, nil }}
+	_, err := runHandover(t, primary)
+	require.NoError(t, err)
+	require.Equal(t, strings.Repeat("events outputs ", maxCatchUpRounds)+"fence outputs", strings.Join(primary.calls, " "))
+}
+
+func TestHandoverFailsWhileAnOutputIsMissing(t *testing.T) {
+	errFetch := errors.New("the disk is full")
+	for firstFailure, expectedMessage := range []string{"has not fenced", "may refuse appends"} {
+		primary := &scriptedPrimary{fetchOutputs: func(_ context.Context, callIndex int) (int, error) {
+			if callIndex < firstFailure {
+				return 0, nil
+			}
+			return 0, errFetch
+		}}
+		_, err := runHandover(t, primary)
+		require.ErrorIs(t, err, errFetch)
+		require.ErrorContains(t, err, expectedMessage)
+		require.Equal(t, firstFailure, strings.Count(strings.Join(primary.calls, " "), "fence"))
+	}
+}
+
+func TestLossOfTheLinkEndsTheFetchOfOutputs(t *testing.T) {
+	primary := &scriptedPrimary{}
+	primary.fetchOutputs = func(ctx context.Context, _ int) (int, error) {
+		primary.isUnlinked.Store(true)
+		return 0, notify.Sleep(ctx, time.Hour)
+	}
+	_, err := runHandover(t, primary)
+	require.Error(t, err)
+	require.NotContains(t, primary.calls, "fence")
+}
