@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/consensus/wire"
 	"github.com/kolvana/realmlog/test/simulation"
 )
 
@@ -51,5 +53,34 @@ func TestContinuedRestartsAmongRandomFaults(t *testing.T) {
 		r.requireProgressOfMajority()
 		stopLoad()
 		r.requireConvergence()
+	})
+}
+
+func TestContinuedNodeIsNotElectedByARolledBackVoter(t *testing.T) {
+	simulation.RunSeeds(t, 20, func(t *testing.T, seed uint64) {
+		r := newRealmTest(t, seed)
+		members := r.bootstrapRealm(3)
+		intact, rolledBack, lagging := members[0], members[1], members[2]
+		image := rolledBack.FS.Clone()
+		r.isolateGroup(lagging)
+		r.commit(intact)
+
+		// Only intact still has that entry. It answers probes, so it is not absent.
+		r.realm.Intercept = func(from, _ *simulation.Node, message wire.Message, _ func()) bool {
+			return message.Raft != nil && from == intact
+		}
+		// The restart of intact discards the disk version that would reveal the rollback.
+		rolledBack.CutPower()
+		intact.Kill()
+		intact.Start()
+		restartOnDisk(rolledBack, image)
+		r.realm.Network.Heal()
+		r.RunFor(2 * time.Second)
+		restartInProcess(lagging)
+		r.RunFor(2 * gracePeriod)
+		require.NotEqual(t, api.StateLeader, lagging.Status().State)
+
+		r.realm.Intercept = nil
+		r.requireWholeHistory(members...)
 	})
 }

@@ -11,6 +11,7 @@ func (c *Core) computeFlags() (flags wire.Flags) {
 		}
 	}
 	setFlag(wire.FlagConfirmed, c.recovery.isConfirmed())
+	setFlag(wire.FlagContinued, c.recovery.isContinued())
 	setFlag(wire.FlagDamaged, c.recovery.isDamaged() || !c.hasRealm())
 	setFlag(wire.FlagImpaired, c.recovery.impaired || !c.hasRealm())
 	setFlag(wire.FlagDiskFull, c.writer.diskFull)

@@ -116,9 +116,8 @@ func (r *recovery) confirm() {
 // member of every earlier majority. The function findFlags returns the flags of
 // a voter and whether it is in the set. The set must be one of:
 //
-//   - a majority of confirmed voters;
+//   - a majority of confirmed or continued voters;
 //   - all voters;
-//   - any majority that is not known damaged, if this node has kept all its promises (see isContinued);
 //   - after the grace period, all present voters, with a majority not known damaged.
 func (r *recovery) isSufficient(membership wire.Membership, findFlags func(name string) (wire.Flags, bool)) bool {
 	isIncluded := func(name string) bool {
@@ -129,18 +128,18 @@ func (r *recovery) isSufficient(membership wire.Membership, findFlags func(name 
 		flags, included := findFlags(name)
 		return included && !flags.Has(wire.FlagDamaged)
 	}
-	isConfirmed := func(name string) bool {
+	isIntact := func(name string) bool {
 		flags, included := findFlags(name)
-		return included && flags.Has(wire.FlagConfirmed)
+		return included && (flags.Has(wire.FlagConfirmed) || flags.Has(wire.FlagContinued))
 	}
 	isIncludedOrAbsent := func(name string) bool { return isIncluded(name) || r.isAbsent(name) }
-	return membership.HasMajority(isConfirmed) || membership.HasAll(isIncluded) || r.isContinued() && membership.HasMajority(isUndamaged) ||
+	return membership.HasMajority(isIntact) || membership.HasAll(isIncluded) ||
 		r.now-r.lastMinority >= r.config.GracePeriod && membership.HasMajority(isUndamaged) && membership.HasAll(isIncludedOrAbsent)
 }
 
 // isContinued is true until the first registration after Config.IsContinued is confirmed, unless the directory shows damage.
 func (r *recovery) isContinued() bool {
-	return r.config.IsContinued && !r.wasConfirmed && r.state.Damage == 0
+	return r.config.IsContinued && r.isMember && !r.wasConfirmed && r.state.Damage == 0 && !r.isDamaged()
 }
 
 // isAbsent reports whether the peer called name has been silent or impaired for the grace period, or is in a restart loop.

@@ -26,6 +26,8 @@ const (
 	FlagBacklogged
 	// FlagDiskStalled means that the sender's current WAL write has outlasted the longest campaign.
 	FlagDiskStalled
+	// FlagContinued means that the sender is not confirmed yet, but was before a restart within its process, so it has lost no write.
+	FlagContinued
 )
 
 // Has reports whether flag is set.
