@@ -92,6 +92,7 @@ Each `bug-*.md` describes one bug: who found it, its cause, its fix, its test an
 | [restore-planner](restore-planner.md) | Which copy of each log does a restore take? |
 | [standby](standby.md) | How do sites find a promoted standby, and who may fence the old headquarters? |
 | [promotion-in-place](promotion-in-place.md) | How do a promotion and a recovery avoid copying the logs? |
+| [bug-promotion-losses](bug-promotion-losses.md) | How could a promotion lose large outputs, or a committed entry? |
 | [bare-versions](bare-versions.md) | How is a version without a history treated after a restore? |
 
 ## Appends

@@ -48,7 +48,7 @@ With the shortest delay of a piece it uses 79%, 86% and 84% of 0.5, 2 and 50 Mbi
 | Fault, on real processes | Fix | Rejected, by reasoning |
 | --- | --- | --- |
 | A site was cut off after its record had reached headquarters, but before its 3 kB directory. A report then ignored `optional_after` until the site returned. | An optional input without its chunks counts as not built, in the scheduler and in the evaluator. The poll for arrivals keeps its fetch running. | Omitting it in the scheduler alone: the evaluator would call each new report stale, and the rebuilds would not end. |
-| A planned switch printed "nothing is lost" and lost every chunked output of headquarters. | A standby treats every partition of the primary as a declared input. | Waiting for the chunks during the switch would keep headquarters fenced for as long as the transfer takes. |
+| A planned switch printed "nothing is lost" and lost every chunked output of headquarters. | A standby treats every partition of the primary as a declared input. | Waiting for the chunks during the switch would keep headquarters fenced for as long as the transfer takes. It now [fetches them before the fence](bug-promotion-losses.md). |
 | A want with six lost inputs failed: each run reported only the first, and three runs may cause a rebuild. | After one lost input, the worker reads the others and reports all. | A higher limit still costs one run per input. |
 | A directory with a name that is not UTF-8 failed with "invalid argument". | The archive is written without `fs.FS`, which refuses such names. | |
 
