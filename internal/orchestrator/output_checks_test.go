@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/knownissue"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
 
@@ -82,7 +83,7 @@ func TestOutputThatANewHistoryLacksIsRebuiltForAWant(t *testing.T) {
 }
 
 func TestOutputOfARunThatSpansTwoHistoriesIsChecked(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+	runInVirtualTime(t, func(_ *testing.T, site *testRealm) {
 		site.buildChunkedOutputs(func(model.Input) error { return api.Errorf(api.CodeNotFound, "the realm lacks a chunk") })
 		site.applyJobs(newJob("model"))
 		id := site.createWant("site/model")
@@ -90,5 +91,17 @@ func TestOutputOfARunThatSpansTwoHistoriesIsChecked(t *testing.T) {
 		site.recordNewHistory()
 		site.awaitWant(id, api.WantSatisfied)
 		site.requireRunCount("site/model", 2)
+	})
+}
+
+func TestKnownIssueOutputThatANewHistoryLacksIsRebuiltWithoutAWant(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		site.buildChunkedOutputs(func(model.Input) error { return api.Errorf(api.CodeNotFound, "the realm lacks a chunk") })
+		site.applyJobs(newJob("model"))
+		lost := site.build("site/model")
+		site.recordNewHistory()
+		advanceTime(10 * time.Minute)
+		shown := site.getPartition("site/model")
+		knownissue.ExpectFailure(t, shown.State != api.PartitionBuilt || shown.RunID != lost.RunID, "a partition whose output is lost stays built until it is wanted")
 	})
 }
