@@ -66,7 +66,7 @@ func newDeletedOutputFixture(t *testing.T, formatVersion format.Version) *delete
 // startNewWorker starts a worker that has no files of an earlier one.
 func (f *deletedOutputFixture) startNewWorker() {
 	config := worker.Config{Store: f.prefix, Name: "w", Slots: 2, WorkDirectory: f.t.TempDir()}
-	cancel, wait := f.startTask(func(ctx context.Context) error { return worker.Run(ctx, config) })
+	cancel, wait := f.startWorkerWithConfig(config)
 	f.stopWorker = func() {
 		cancel()
 		require.NoError(f.t, wait())

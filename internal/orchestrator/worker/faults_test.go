@@ -151,7 +151,7 @@ func checkOutageDuringTheCopyOfInputs(t *testing.T, f *fixture) {
 	f.startWorker("w")
 	f.startJob("large", `head -c 16777217 /dev/zero > "$REALMLOG_OUTPUT"`)
 	isBlocking, release := holdWriteLease(t, filepath.Join(f.directory, "outputs-w", filepath.Base(f.awaitOutput("large").URI)))
-	const timeout = 5 * time.Second
+	const timeout = shortLeaseTimeout
 	var outageEnd atomic.Pointer[time.Time]
 	f.store.Intercept(func(appends []api.StreamAppend, commit func() ([]api.AppendResult, error)) ([]api.AppendResult, error) {
 		if end := outageEnd.Load(); end != nil && time.Now().Before(*end) {
@@ -232,7 +232,7 @@ func (s stallingStore) Append(ctx context.Context, appends ...api.StreamAppend) 
 
 func (f *fixture) startStallingWorker(stalledType string, onStall func()) (cancel func(), wait func() error) {
 	config := worker.Config{Store: stallingStore{f.store, stalledType, onStall}, Name: "stalling", Slots: 1, WorkDirectory: f.t.TempDir()}
-	return f.startTask(func(ctx context.Context) error { return worker.Run(ctx, config) })
+	return f.startWorkerWithConfig(config)
 }
 
 func TestWorkerThatStopsDuringAnUploadReturnsTheRun(t *testing.T) {

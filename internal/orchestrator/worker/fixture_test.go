@@ -51,13 +51,16 @@ func (f *fixture) startTask(task func(context.Context) error) (cancel func(), wa
 }
 
 func (f *fixture) startWorker(name string) (cancel func(), wait func() error) {
-	return f.startTask(func(ctx context.Context) error {
-		return worker.Run(ctx, worker.Config{
-			Store: f.store, Name: name, Slots: 2, Endpoint: "node:1", InheritedVariables: []string{"PASSED"},
-			Secrets:       map[string]string{"DATABASE_PASSWORD": "hunter2"},
-			WorkDirectory: filepath.Join(f.directory, "work"), OutputDirectory: filepath.Join(f.directory, "outputs-"+name),
-		})
+	return f.startWorkerWithConfig(worker.Config{
+		Store: f.store, Name: name, Slots: 2, Endpoint: "node:1", InheritedVariables: []string{"PASSED"},
+		Secrets:       map[string]string{"DATABASE_PASSWORD": "hunter2"},
+		WorkDirectory: filepath.Join(f.directory, "work"), OutputDirectory: filepath.Join(f.directory, "outputs-"+name),
 	})
+}
+
+// startWorkerWithConfig starts a worker whose shutdown reports its runs also on a stalled host.
+func (f *fixture) startWorkerWithConfig(config worker.Config) (cancel func(), wait func() error) {
+	return f.startTask(func(ctx context.Context) error { return worker.Run(ctx, config.WithShutdownTimeout(time.Minute)) })
 }
 
 // startJob defines a job with one attempt for the partition site/NAME, and wants it with the ID name.

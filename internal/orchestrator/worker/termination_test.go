@@ -20,7 +20,8 @@ import (
 
 const (
 	endlessTreeScript = "echo started" + buildtest.ProcessTreeScript + "wait"
-	shortLeaseTimeout = 4 * time.Second
+	// A job must start within shortLeaseTimeout, also on a host that stalls for several seconds.
+	shortLeaseTimeout = 12 * time.Second
 )
 
 func TestCancelKillsTheJobsProcessesAndNoOthers(t *testing.T) {

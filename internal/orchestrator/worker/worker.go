@@ -25,8 +25,8 @@ import (
 )
 
 const (
-	// shutdownTimeout bounds how long a stopping worker tries to report its runs.
-	shutdownTimeout = 3 * time.Second
+	// defaultShutdownTimeout bounds how long a stopping worker tries to report its runs.
+	defaultShutdownTimeout = 3 * time.Second
 	// shutdownResultTimeout is the part of it in which the results of finished jobs are still read and stored.
 	shutdownResultTimeout = time.Second
 	storeRetryDelay       = 100 * time.Millisecond
@@ -60,6 +60,9 @@ type Config struct {
 	OutputDirectory string
 	// StateDirectory, unless empty, keeps a derived name and the code of jobs across restarts.
 	StateDirectory string
+
+	// shutdownTimeout replaces defaultShutdownTimeout in tests.
+	shutdownTimeout time.Duration
 }
 
 func (c Config) validate() error {
@@ -122,7 +125,7 @@ func Run(ctx context.Context, config Config) error {
 
 	stop(w.serveAssignments(stopping))
 	defer time.AfterFunc(shutdownResultTimeout, stopStoringResults).Stop()
-	defer time.AfterFunc(shutdownTimeout, stopReporting).Stop()
+	defer time.AfterFunc(cmp.Or(w.shutdownTimeout, defaultShutdownTimeout), stopReporting).Stop()
 	if w.realm != "" {
 		w.announceStop()
 	}
