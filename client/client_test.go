@@ -187,7 +187,7 @@ func TestRefusalAfterAnUnknownOutcomeIsReportedOnlyIfItIsPermanent(t *testing.T)
 		realm := startFakeRealm(t, "site", func(_ *fakeNode, _ []api.StreamAppend, done api.AppendCallback) {
 			done(nil, &api.Error{Code: test.answers[attemptCount.Add(1)-1], Stream: "site/a", CurrentVersion: &test.currentVersion})
 		})
-		_, err := realm.connectToLeader(t).Append(t.Context(), newAppend(test.expectedVersion, "1"))
+		_, err := realm.connectToLeaderOnly(t).Append(t.Context(), newAppend(test.expectedVersion, "1"))
 		require.Equal(t, test.expected, api.CodeOf(err), test)
 		require.EqualValues(t, len(test.answers), attemptCount.Load(), test)
 	}
@@ -199,6 +199,7 @@ func TestAppendIsUnknownOnlyIfItMayHaveReachedANode(t *testing.T) {
 		assert.NoError(t, node.link.SetState(linkproxy.StateCut))
 	})
 	connection := openClient(t, client.Config{Endpoints: []string{realm.members[0].GRPCAddress}, DisableDiscovery: true, RetryTimeout: 100 * time.Millisecond})
+	waitForNode(t, connection, "node-0")
 	for _, expected := range []api.Code{api.CodeOutcomeUnknown, api.CodeUnavailable} {
 		_, err := connection.Append(t.Context(), newAppend(0, "1"))
 		require.Equal(t, expected, api.CodeOf(err), err)
@@ -208,7 +209,7 @@ func TestAppendIsUnknownOnlyIfItMayHaveReachedANode(t *testing.T) {
 func TestCancelAndCloseEndAnUnansweredAppend(t *testing.T) {
 	t.Parallel()
 	interruptions := make(chan func(), 1)
-	connection := startFakeRealm(t, "site", func(*fakeNode, []api.StreamAppend, api.AppendCallback) { (<-interruptions)() }).connectToLeader(t)
+	connection := startFakeRealm(t, "site", func(*fakeNode, []api.StreamAppend, api.AppendCallback) { (<-interruptions)() }).connectToLeaderOnly(t)
 	ctx, cancel := context.WithCancel(t.Context())
 	interruptions <- cancel
 	for _, expected := range []api.Code{api.CodeOutcomeUnknown, api.CodeUnavailable} {

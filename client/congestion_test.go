@@ -27,7 +27,7 @@ func TestRetriesAfterTimeoutsStayInTheClientAndDelayNoOtherKindOfAppend(t *testi
 			}
 			done(make([]api.AppendResult, 1), nil)
 		}()
-	}).connectToLeader(t)
+	}).connectToLeaderOnly(t)
 	appendTo := func(ctx context.Context, stream string) error {
 		request := newAppend(api.AnyVersion, "1")
 		request.Stream = stream
@@ -61,16 +61,18 @@ func TestRetriesAfterTimeoutsStayInTheClientAndDelayNoOtherKindOfAppend(t *testi
 func TestClientWhoseCallsAreAnsweredDoesNotPollTheStatus(t *testing.T) {
 	t.Parallel()
 	realm := startFakeRealm(t, "site", echoAppend)
+	// On a loaded host an answer can be late, which justifies probes. Those of a slow connect can follow it.
+	countJustifiedProbes := func(startedAt time.Time) int64 { return int64(time.Since(startedAt) / (80 * time.Millisecond)) }
+	connectStart := time.Now()
 	connection := realm.connectToLeader(t)
-	initialCount, slowCount := realm.nodes[0].statusCallCount.Load(), int64(0)
+	initialCount, slowCount := realm.nodes[0].statusCallCount.Load(), countJustifiedProbes(connectStart)
 	ticks := time.Tick(20 * time.Millisecond)
 	for range 100 {
 		startedAt := time.Now()
 		<-ticks
 		_, err := connection.Append(t.Context(), newAppend(api.AnyVersion, "1"))
 		require.NoError(t, err)
-		// On a loaded host an answer can be late, which justifies probes.
-		slowCount += int64(time.Since(startedAt) / (80 * time.Millisecond))
+		slowCount += countJustifiedProbes(startedAt)
 	}
 	require.LessOrEqual(t, realm.nodes[0].statusCallCount.Load()-initialCount, slowCount)
 }
@@ -78,7 +80,7 @@ func TestClientWhoseCallsAreAnsweredDoesNotPollTheStatus(t *testing.T) {
 func TestHeartbeatOvertakesAnAppendThatWaitsForTheMemoryOfTheNode(t *testing.T) {
 	t.Parallel()
 	realm := startFakeRealm(t, "site", echoAppend)
-	connection, memory := realm.connectToLeader(t), realm.nodes[0].budget
+	connection, memory := realm.connectToLeaderOnly(t), realm.nodes[0].budget
 	other := memory.NewReservation(budget.LargeRequest, "other")
 	require.NoError(t, other.TryReserve(64<<20))
 	large, heartbeat, largeError := newAppend(api.AnyVersion, "1"), newAppend(api.AnyVersion, "2"), make(chan error, 1)

@@ -125,6 +125,13 @@ func (r *fakeRealm) connectToLeader(t *testing.T) *client.Client {
 	return connection
 }
 
+// connectToLeaderOnly returns a client that knows no other node, so a late probe cannot make it repeat a call elsewhere.
+func (r *fakeRealm) connectToLeaderOnly(t *testing.T) *client.Client {
+	connection := openClient(t, client.Config{Endpoints: []string{r.members[0].GRPCAddress}, DisableDiscovery: true, RetryTimeout: time.Hour})
+	waitForNode(t, connection, "node-0")
+	return connection
+}
+
 func waitForNode(t *testing.T, connection *client.Client, name string) {
 	require.Eventually(t, func() bool {
 		status, err := connection.Status(t.Context())

@@ -30,7 +30,7 @@ func TestRetriesAfterOverloadAreBoundedAndAllSucceed(t *testing.T) {
 		}
 		refusalCount++
 		done(nil, api.Errorf(api.CodeOverloaded, "refused"))
-	}).connectToLeader(t)
+	}).connectToLeaderOnly(t)
 	var callers errgroup.Group
 	for index := range appendCount {
 		callers.Go(func() error {

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -28,12 +29,35 @@ func testSlowAppend(t *testing.T, otherIndex int) {
 		require.NoError(t, err)
 		endpoints = append(endpoints, address)
 	}
-	connection := openClient(t, client.Config{Endpoints: endpoints, DisableDiscovery: true, RetryTimeout: time.Second})
+	connection := openClient(t, client.Config{Endpoints: endpoints, DisableDiscovery: true, RetryTimeout: time.Hour})
 	waitForNode(t, connection, "node-0")
 	require.NoError(t, link.SetSettings(linkproxy.Settings{UploadMbitPerSecond: 1.2}))
 	large := newAppend(api.AnyVersion, "1")
 	large.Events[0].Data = make([]byte, api.MaxEventBytes)
-	_, err := connection.Append(t.Context(), large)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	stallCount := startCountingStalls(ctx)
+	_, err := connection.Append(ctx, large)
 	require.NoError(t, err)
-	require.Less(t, int(link.Status().UploadBytes), api.MaxEventBytes*5/4)
+	cancel()
+	// The node is silent during a stall, which justifies one repetition.
+	require.Less(t, int(link.Status().UploadBytes), api.MaxEventBytes*5/4+<-stallCount*api.MaxEventBytes)
+}
+
+// startCountingStalls returns a channel that receives, once ctx has ended, how often this process has not run for a second.
+func startCountingStalls(ctx context.Context) <-chan int {
+	result := make(chan int, 1)
+	go func() {
+		stallCount := 0
+		for previous := time.Now(); ctx.Err() == nil; {
+			time.Sleep(50 * time.Millisecond)
+			now := time.Now()
+			if now.Sub(previous) > time.Second {
+				stallCount++
+			}
+			previous = now
+		}
+		result <- stallCount
+	}()
+	return result
 }

@@ -23,7 +23,7 @@ func connectToHandler(t *testing.T, retryTimeout time.Duration, handle func(meth
 	server := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
 		switch method, _ := grpc.MethodFromServerStream(stream); method {
 		case pb.Store_GetStatus_FullMethodName:
-			return stream.SendMsg(protoconv.ToMessage(api.Status{Realm: "site", State: api.StateLeader, Leader: "node-0", Ready: true}, &pb.Status{}))
+			return stream.SendMsg(protoconv.ToMessage(api.Status{Realm: "site", Node: "node-0", State: api.StateLeader, Leader: "node-0", Ready: true}, &pb.Status{}))
 		case pb.Routing_WatchRoute_FullMethodName:
 			return status.Error(codes.Unimplemented, "as in the first release")
 		default:
@@ -34,7 +34,9 @@ func connectToHandler(t *testing.T, retryTimeout time.Duration, handle func(meth
 	require.NoError(t, err)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
-	return openClient(t, client.Config{Endpoints: []string{listener.Addr().String()}, RetryTimeout: retryTimeout})
+	connection := openClient(t, client.Config{Endpoints: []string{listener.Addr().String()}, RetryTimeout: retryTimeout})
+	waitForNode(t, connection, "node-0")
+	return connection
 }
 
 func TestReadThatFailsBetweenItsReplyAndItsStatusReturnsEachEventOnce(t *testing.T) {
