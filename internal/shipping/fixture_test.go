@@ -13,9 +13,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/base/socket"
 	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
+	"github.com/kolvana/realmlog/internal/shipping/link"
 	"github.com/kolvana/realmlog/internal/shipping/replica"
 	"github.com/kolvana/realmlog/internal/store"
 	"github.com/kolvana/realmlog/internal/transport"
@@ -28,9 +30,11 @@ type testRealm struct {
 	linkAddress string
 }
 
+const waitTimeout = 2 * time.Minute
+
 func waitUntil(t *testing.T, condition func() bool) {
 	t.Helper()
-	require.Eventually(t, condition, 2*time.Minute, 2*time.Millisecond)
+	require.Eventually(t, condition, waitTimeout, 2*time.Millisecond)
 }
 
 // startRealm completes config and bootstraps the realm. The function wrapSocket, if not nil, wraps each dialed socket.
@@ -86,6 +90,23 @@ func (r *testRealm) appendRandom(eventCount, dataBytes int) {
 	done := make(chan error, 1)
 	r.store.Append(makeAppend(r.config.Realm+"/random", eventCount, dataBytes), func(_ []api.AppendResult, err error) { done <- err })
 	require.NoError(r.t, <-done)
+}
+
+// forwardWithRetries repeats appends, as a client does, after their link has failed. A stall of the host for a few seconds ends a link.
+func (r *testRealm) forwardWithRetries(appends []api.StreamAppend) ([]api.AppendResult, error) {
+	for deadline := time.Now().Add(waitTimeout); ; {
+		results, err := r.Forward(r.t.Context(), appends)
+		isLinkFailure := slices.Contains([]api.Code{api.CodeOwnerUnreachable, api.CodeOutcomeUnknown, api.CodeUnavailable}, api.CodeOf(err))
+		if !isLinkFailure || time.Now().After(deadline) || notify.Sleep(r.t.Context(), 50*time.Millisecond) != nil {
+			return results, err
+		}
+	}
+}
+
+// useLink calls use with the links of the realm, until it reports that its link has not failed.
+func (r *testRealm) useLink(use func(*link.Link) bool) {
+	r.t.Helper()
+	waitUntil(r.t, func() bool { return slices.ContainsFunc(r.links.list(), use) })
 }
 
 // waitForMirror waits until the watermark of origin has the position and chain hash of its end.

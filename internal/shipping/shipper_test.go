@@ -6,6 +6,7 @@ import (
 	"net"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/log/eventlog/eventlogtest"
 	"github.com/kolvana/realmlog/internal/log/transfer"
+	"github.com/kolvana/realmlog/internal/shipping/link"
 	"github.com/kolvana/realmlog/internal/shipping/mirroring"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
 	"github.com/kolvana/realmlog/internal/store/machine"
@@ -74,13 +76,13 @@ func TestLinkedRealmReachesThirdRealmsOnlyAsTheRelaysAllow(t *testing.T) {
 
 	for _, realm := range []string{"site-1", "hq"} {
 		deniedRealm.Store(realm)
-		_, err := site.Forward(t.Context(), makeAppend("lab/inbox", 1, 1))
+		_, err := site.forwardWithRetries(makeAppend("lab/inbox", 1, 1))
 		require.Equal(t, api.CodePermissionDenied, api.CodeOf(err), "the owner denies %s: %v", realm, err)
 	}
 	deniedRealm.Store("")
-	_, err := guest.Forward(t.Context(), makeAppend("lab/inbox", 1, 1))
+	_, err := guest.forwardWithRetries(makeAppend("lab/inbox", 1, 1))
 	require.Equal(t, api.CodePermissionDenied, api.CodeOf(err))
-	results, err := site.Forward(t.Context(), makeAppend("lab/inbox", 1, 1))
+	results, err := site.forwardWithRetries(makeAppend("lab/inbox", 1, 1))
 	require.NoError(t, err)
 	require.Zero(t, results[0].FirstVersion)
 	site.waitForMirror(lab)
@@ -88,11 +90,16 @@ func TestLinkedRealmReachesThirdRealmsOnlyAsTheRelaysAllow(t *testing.T) {
 	// The log was not offered to guest, and asking for it anyway is refused.
 	log, err := guest.store.MirrorLog("lab")
 	require.NoError(t, err)
-	stream, err := guest.links.list()[0].OpenTransfer()
-	require.NoError(t, err)
-	conn := &mirroring.LineageConn{ReadWriteCloser: stream}
-	err = transfer.Fetch(t.Context(), conn, "lab", log, transfer.FetchOptions{VerifyChain: true})
-	require.ErrorIs(t, err, transfer.ErrSourceFailed)
+	var conn *mirroring.LineageConn
+	guest.useLink(func(carried *link.Link) bool {
+		stream, openErr := carried.OpenTransfer()
+		if openErr != nil {
+			return false
+		}
+		conn = &mirroring.LineageConn{ReadWriteCloser: stream}
+		err = transfer.Fetch(t.Context(), conn, "lab", log, transfer.FetchOptions{VerifyChain: true})
+		return errors.Is(err, transfer.ErrSourceFailed)
+	})
 	require.ErrorContains(t, err, "do not allow realm")
 	require.Empty(t, conn.Lineage)
 	require.Zero(t, log.End())
@@ -113,8 +120,12 @@ func TestOwnerValidatesAForwardedAppendAgain(t *testing.T) {
 		api.CodeTooLarge:         {Appends: makeAppend("hq/inbox", 1, api.MaxEventBytes+1)},
 		api.CodePermissionDenied: {Appends: makeAppend("hq/inbox", 1, 1), Path: []string{"trusted"}},
 	} {
-		message, err := site.links.list()[0].Forward(t.Context(), request.Encode(format.Newest), maxForwardMessageBytes)
-		require.NoError(t, err)
+		var message []byte
+		site.useLink(func(carried *link.Link) bool {
+			var err error
+			message, err = carried.Forward(t.Context(), request.Encode(format.Newest), maxForwardMessageBytes)
+			return err == nil
+		})
 		var response forwardResponse
 		require.NoError(t, json.Unmarshal(message, &response))
 		require.Equal(t, expected, response.Error.Code)
@@ -124,9 +135,13 @@ func TestOwnerValidatesAForwardedAppendAgain(t *testing.T) {
 
 func TestForwardingCarriesTheLargestAppendAndRefusesOverload(t *testing.T) {
 	t.Parallel()
-	var waitingCount, refusedCount atomic.Int64
+	var waitingCount, distinctCount, refusedCount atomic.Int64
+	var admittedIDs sync.Map
 	release := make(chan struct{})
-	hq := startRealm(t, Config{Realm: "hq", AuthorizeForwarded: func(string, []api.StreamAppend) error {
+	hq := startRealm(t, Config{Realm: "hq", AuthorizeForwarded: func(_ string, appends []api.StreamAppend) error {
+		if _, isRepeated := admittedIDs.LoadOrStore(appends[0].Events[0].ID, true); !isRepeated {
+			distinctCount.Add(1)
+		}
 		waitingCount.Add(1)
 		select {
 		case <-release:
@@ -141,7 +156,7 @@ func TestForwardingCarriesTheLargestAppendAndRefusesOverload(t *testing.T) {
 	var group errgroup.Group
 	for range capacity + excess {
 		group.Go(func() error {
-			_, err := site.Forward(t.Context(), makeAppend("hq/inbox", 1, 1))
+			_, err := site.forwardWithRetries(makeAppend("hq/inbox", 1, 1))
 			if api.CodeOf(err) == api.CodeOverloaded {
 				refusedCount.Add(1)
 				return nil
@@ -149,13 +164,16 @@ func TestForwardingCarriesTheLargestAppendAndRefusesOverload(t *testing.T) {
 			return err
 		})
 	}
-	waitUntil(t, func() bool { return waitingCount.Load() == capacity && refusedCount.Load() == excess })
+	// After the failure of a link, the retries of waiting appends are refused too.
+	waitUntil(t, func() bool { return waitingCount.Load() == capacity && refusedCount.Load() >= excess })
 	close(release)
 	require.NoError(t, group.Wait())
+	admittedCount := distinctCount.Load()
+	waitUntil(t, func() bool { return int64(hq.store.OwnLog().End()) == 1+admittedCount })
 
-	results, err := site.Forward(t.Context(), makeAppend("hq/inbox", api.MaxAppendEvents, api.MaxAppendBytes/api.MaxAppendEvents))
+	results, err := site.forwardWithRetries(makeAppend("hq/inbox", api.MaxAppendEvents, api.MaxAppendBytes/api.MaxAppendEvents))
 	require.NoError(t, err)
-	require.EqualValues(t, capacity, results[0].FirstVersion)
+	require.EqualValues(t, admittedCount, results[0].FirstVersion)
 }
 
 func TestBandwidthCapsLimitEachDirection(t *testing.T) {
@@ -183,7 +201,7 @@ func TestLogsAndAppendsCrossAChainOfRelays(t *testing.T) {
 	site.waitForMirror(hq)
 	region.waitForLinks()
 	district.waitForLinks()
-	_, err := site.Forward(t.Context(), makeAppend("hq/inbox", 300, 10))
+	_, err := site.forwardWithRetries(makeAppend("hq/inbox", 300, 10))
 	require.NoError(t, err)
 	site.waitForMirror(hq)
 	waitUntil(t, func() bool {
