@@ -221,41 +221,42 @@ func TestOnlyTheFirstNodeOfANewRealmBootstrapsIt(t *testing.T) {
 }
 
 func TestReplacedMachineIsRevokedOnceItsSuccessorHasJoined(t *testing.T) {
-	h := newHeadquarters(t)
-	token := h.invite(api.InviteRequest{Realm: "site-1", Nodes: 2, Workers: 1})
-	h.enroll(token, "10.0.1.1")
-	oldNode, oldWorker := h.enroll(token, "10.0.1.2"), h.enroll(token)
-	token = h.invite(api.InviteRequest{Realm: "site-1", Replace: []string{"site-1-node-2", "site-1-worker-1"}})
-	node, worker := h.enroll(token, "10.0.1.3"), h.enroll(token)
-	requireError(t, api.CodePermissionDenied, "no further node")(h.join(0, newJoinRequest(t, token, "10.0.1.4")))
-	sendReport := func(chain []byte, hasJoined bool) bool {
-		response, err := h.renew(1, chain, &enrollmentpb.RenewRequest{Report: &enrollmentpb.Report{HasJoined: hasJoined}})
-		require.NoError(t, err)
-		return response.IsReportRecorded
-	}
-	require.True(t, sendReport(node.Chain, false))
-	require.False(t, sendReport(worker.JobChain, true))
-	require.Len(t, h.listMachineNames(), 5)
+	runInVirtualTime(t, func(t *testing.T, h *headquarters) {
+		token := h.invite(api.InviteRequest{Realm: "site-1", Nodes: 2, Workers: 1})
+		h.enroll(token, "10.0.1.1")
+		oldNode, oldWorker := h.enroll(token, "10.0.1.2"), h.enroll(token)
+		token = h.invite(api.InviteRequest{Realm: "site-1", Replace: []string{"site-1-node-2", "site-1-worker-1"}})
+		node, worker := h.enroll(token, "10.0.1.3"), h.enroll(token)
+		requireError(t, api.CodePermissionDenied, "no further node")(h.join(0, newJoinRequest(t, token, "10.0.1.4")))
+		sendReport := func(chain []byte, hasJoined bool) bool {
+			response, err := h.renew(1, chain, &enrollmentpb.RenewRequest{Report: &enrollmentpb.Report{HasJoined: hasJoined}})
+			require.NoError(t, err)
+			return response.IsReportRecorded
+		}
+		require.True(t, sendReport(node.Chain, false))
+		require.False(t, sendReport(worker.JobChain, true))
+		require.Len(t, h.listMachineNames(), 5)
 
-	for successor, replaced := range map[*enrollmentpb.Response]*enrollmentpb.Response{node: oldNode, worker: oldWorker} {
-		_, err := h.verifyLeaf(replaced.Chain)
-		require.NoError(t, err)
-		require.True(t, sendReport(successor.Chain, true))
-		_, err = h.verifyLeaf(replaced.Chain)
-		require.ErrorContains(t, err, "revoked")
-	}
-	require.Equal(t, []string{"site-1-node-1", "site-1-node-3", "site-1-worker-2"}, h.listMachineNames())
-	commitCount := h.log.commitCount
-	require.True(t, sendReport(node.Chain, true))
-	require.Equal(t, commitCount, h.log.commitCount)
+		for successor, replaced := range map[*enrollmentpb.Response]*enrollmentpb.Response{node: oldNode, worker: oldWorker} {
+			_, err := h.verifyLeaf(replaced.Chain)
+			require.NoError(t, err)
+			require.True(t, sendReport(successor.Chain, true))
+			_, err = h.verifyLeaf(replaced.Chain)
+			require.ErrorContains(t, err, "revoked")
+		}
+		require.Equal(t, []string{"site-1-node-1", "site-1-node-3", "site-1-worker-2"}, h.listMachineNames())
+		commitCount := h.log.commitCount
+		require.True(t, sendReport(node.Chain, true))
+		require.Equal(t, commitCount, h.log.commitCount)
 
-	require.NoError(t, h.revoke("site-1/site-1-node-1"))
-	list, err := h.nodes[0].ListMachines(t.Context(), api.MachineListRequest{Realm: "site-1"})
-	require.NoError(t, err)
-	require.True(t, list.Machines[0].Revoked)
-	list, err = h.nodes[0].ListMachines(t.Context(), api.MachineListRequest{Realm: "site-1", After: list.Next})
-	require.NoError(t, err)
-	require.False(t, list.Machines[0].Revoked)
+		require.NoError(t, h.revoke("site-1/site-1-node-1"))
+		list, err := h.nodes[0].ListMachines(t.Context(), api.MachineListRequest{Realm: "site-1"})
+		require.NoError(t, err)
+		require.True(t, list.Machines[0].Revoked)
+		list, err = h.nodes[0].ListMachines(t.Context(), api.MachineListRequest{Realm: "site-1", After: list.Next})
+		require.NoError(t, err)
+		require.False(t, list.Machines[0].Revoked)
+	})
 }
 
 func TestNameIsNotGivenAgainAfterItsRecordIsLost(t *testing.T) {

@@ -153,22 +153,24 @@ func TestStalledLargeRequestEndsEarlyButASlowOneCompletes(t *testing.T) {
 }
 
 func TestOversizedRequestsAreRefusedBeforeTheyAreDecoded(t *testing.T) {
-	connection := dialServer(t, startServer(t, &countingBackend{}).DialContext)
-	store, builds := pb.NewStoreClient(connection), pb.NewBuildsClient(connection)
-	requireTooLarge := func(_ any, err error) {
-		require.Equal(t, codes.InvalidArgument, status.Code(err))
-		require.Equal(t, api.CodeTooLarge, protoconv.FromStatusError(err).Code)
-	}
-	requireTooLarge(store.Append(t.Context(), newRequestOfSize(protoconv.MaxRequestBytes)))
-	requireTooLarge(store.Append(t.Context(), &pb.AppendRequest{Appends: slices.Repeat([]*pb.StreamAppend{{}}, protoconv.MaxNestedMessages+1)}))
-	requireTooLarge(builds.ApplyJobs(t.Context(), &pb.ApplyJobsRequest{Jobs: slices.Repeat([]*pb.Job{{}}, protoconv.MaxNestedMessages+1)}))
+	synctest.Test(t, func(t *testing.T) {
+		connection := dialServer(t, startServer(t, &countingBackend{}).DialContext)
+		store, builds := pb.NewStoreClient(connection), pb.NewBuildsClient(connection)
+		requireTooLarge := func(_ any, err error) {
+			require.Equal(t, codes.InvalidArgument, status.Code(err))
+			require.Equal(t, api.CodeTooLarge, protoconv.FromStatusError(err).Code)
+		}
+		requireTooLarge(store.Append(t.Context(), newRequestOfSize(protoconv.MaxRequestBytes)))
+		requireTooLarge(store.Append(t.Context(), &pb.AppendRequest{Appends: slices.Repeat([]*pb.StreamAppend{{}}, protoconv.MaxNestedMessages+1)}))
+		requireTooLarge(builds.ApplyJobs(t.Context(), &pb.ApplyJobsRequest{Jobs: slices.Repeat([]*pb.Job{{}}, protoconv.MaxNestedMessages+1)}))
 
-	longText := strings.Repeat("a", protoconv.MaxSmallRequestBytes)
-	_, err := store.ReadEvents(t.Context(), &pb.ReadEventsRequest{Realm: longText})
-	require.Equal(t, codes.ResourceExhausted, status.Code(err))
-	list, err := builds.ApplyJobs(t.Context(), &pb.ApplyJobsRequest{Jobs: slices.Repeat([]*pb.Job{{Name: longText}}, 8)})
-	require.NoError(t, err)
-	require.Len(t, list.Jobs, 8)
+		longText := strings.Repeat("a", protoconv.MaxSmallRequestBytes)
+		_, err := store.ReadEvents(t.Context(), &pb.ReadEventsRequest{Realm: longText})
+		require.Equal(t, codes.ResourceExhausted, status.Code(err))
+		list, err := builds.ApplyJobs(t.Context(), &pb.ApplyJobsRequest{Jobs: slices.Repeat([]*pb.Job{{Name: longText}}, 8)})
+		require.NoError(t, err)
+		require.Len(t, list.Jobs, 8)
+	})
 }
 
 // countingConn adds what it has written to writtenBytes.

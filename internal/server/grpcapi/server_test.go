@@ -88,52 +88,56 @@ func TestUnaryRefusalHasStatusCodeAndDetails(t *testing.T) {
 }
 
 func TestAppendsOfOneBatchHaveIndependentOutcomesAlsoAfterHalfClose(t *testing.T) {
-	backend := &countingBackend{delayed: make(chan api.AppendCallback, 1)}
-	stream, err := connectStandardClient(t, backend).AppendStream(t.Context())
-	require.NoError(t, err)
-	withoutExpectation := &pb.AppendRequest{Appends: []*pb.StreamAppend{{Stream: "a/b"}}}
-	require.NoError(t, stream.Send(&pb.AppendBatch{Requests: []*pb.AppendRequest{newRequest("a/delayed"), withoutExpectation}}))
-	require.NoError(t, stream.Send(&pb.AppendBatch{Requests: []*pb.AppendRequest{newRequest("a/b")}}))
-	require.NoError(t, stream.CloseSend())
-
-	outcomes := map[uint64]*pb.AppendOutcome{}
-	for len(outcomes) < 3 {
-		if len(outcomes) == 2 {
-			(<-backend.delayed)(nil, io.ErrClosedPipe)
-		}
-		batch, err := stream.Recv()
+	synctest.Test(t, func(t *testing.T) {
+		backend := &countingBackend{delayed: make(chan api.AppendCallback, 1)}
+		stream, err := connectStandardClient(t, backend).AppendStream(t.Context())
 		require.NoError(t, err)
-		for _, outcome := range batch.Outcomes {
-			outcomes[outcome.Sequence] = outcome
+		withoutExpectation := &pb.AppendRequest{Appends: []*pb.StreamAppend{{Stream: "a/b"}}}
+		require.NoError(t, stream.Send(&pb.AppendBatch{Requests: []*pb.AppendRequest{newRequest("a/delayed"), withoutExpectation}}))
+		require.NoError(t, stream.Send(&pb.AppendBatch{Requests: []*pb.AppendRequest{newRequest("a/b")}}))
+		require.NoError(t, stream.CloseSend())
+
+		outcomes := map[uint64]*pb.AppendOutcome{}
+		for len(outcomes) < 3 {
+			if len(outcomes) == 2 {
+				(<-backend.delayed)(nil, io.ErrClosedPipe)
+			}
+			batch, err := stream.Recv()
+			require.NoError(t, err)
+			for _, outcome := range batch.Outcomes {
+				outcomes[outcome.Sequence] = outcome
+			}
 		}
-	}
-	require.EqualValues(t, api.CodeOutcomeUnknown, outcomes[0].Error.Code)
-	require.EqualValues(t, api.CodeInvalidArgument, outcomes[1].Error.Code)
-	require.EqualValues(t, 7, outcomes[2].Results[0].Position)
-	_, err = stream.Recv()
-	require.ErrorIs(t, err, io.EOF)
+		require.EqualValues(t, api.CodeOutcomeUnknown, outcomes[0].Error.Code)
+		require.EqualValues(t, api.CodeInvalidArgument, outcomes[1].Error.Code)
+		require.EqualValues(t, 7, outcomes[2].Results[0].Position)
+		_, err = stream.Recv()
+		require.ErrorIs(t, err, io.EOF)
+	})
 }
 
 func TestDelayedBatchIsRefusedOnlyBehindManyUnansweredAppends(t *testing.T) {
-	const unansweredCount = 2000
-	backend := &countingBackend{delayed: make(chan api.AppendCallback, unansweredCount)}
-	stream, err := connectStandardClient(t, backend).AppendStream(t.Context())
-	require.NoError(t, err)
-	appendAfterDelay := func(queueDelayMilliseconds uint32) *pb.AppendOutcome {
-		require.NoError(t, stream.Send(&pb.AppendBatch{Requests: []*pb.AppendRequest{newRequest("a/b")}, QueueDelayMs: queueDelayMilliseconds}))
-		batch, err := stream.Recv()
+	synctest.Test(t, func(t *testing.T) {
+		const unansweredCount = 2000
+		backend := &countingBackend{delayed: make(chan api.AppendCallback, unansweredCount)}
+		stream, err := connectStandardClient(t, backend).AppendStream(t.Context())
 		require.NoError(t, err)
-		return batch.Outcomes[0]
-	}
-	require.Nil(t, appendAfterDelay(5000).Error)
-	require.NoError(t, stream.Send(&pb.AppendBatch{Requests: slices.Repeat([]*pb.AppendRequest{newRequest("a/delayed")}, unansweredCount)}))
-	refused := appendAfterDelay(5000)
-	require.EqualValues(t, api.CodeOverloaded, refused.GetError().GetCode())
-	require.EqualValues(t, unansweredCount+1, refused.Sequence)
-	accepted := appendAfterDelay(1)
-	require.Nil(t, accepted.Error)
-	require.EqualValues(t, unansweredCount+2, accepted.Sequence)
-	require.EqualValues(t, unansweredCount+2, backend.callCount.Load())
+		appendAfterDelay := func(queueDelayMilliseconds uint32) *pb.AppendOutcome {
+			require.NoError(t, stream.Send(&pb.AppendBatch{Requests: []*pb.AppendRequest{newRequest("a/b")}, QueueDelayMs: queueDelayMilliseconds}))
+			batch, err := stream.Recv()
+			require.NoError(t, err)
+			return batch.Outcomes[0]
+		}
+		require.Nil(t, appendAfterDelay(5000).Error)
+		require.NoError(t, stream.Send(&pb.AppendBatch{Requests: slices.Repeat([]*pb.AppendRequest{newRequest("a/delayed")}, unansweredCount)}))
+		refused := appendAfterDelay(5000)
+		require.EqualValues(t, api.CodeOverloaded, refused.GetError().GetCode())
+		require.EqualValues(t, unansweredCount+1, refused.Sequence)
+		accepted := appendAfterDelay(1)
+		require.Nil(t, accepted.Error)
+		require.EqualValues(t, unansweredCount+2, accepted.Sequence)
+		require.EqualValues(t, unansweredCount+2, backend.callCount.Load())
+	})
 }
 
 func TestClientThatReadsNoOutcomesIsThrottled(t *testing.T) {
