@@ -1,8 +1,6 @@
 package e2e
 
 import (
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -56,7 +54,7 @@ func TestSiteKeepsTheEventsThatHeadquartersHasLostWithItsArchive(t *testing.T) {
 	restartSite(store.MinRetentionBytes)
 	requireKeptEvents()
 
-	require.NoError(t, os.WriteFile(filepath.Join(strings.TrimPrefix(local.url, "file://"), "new-archive"), nil, 0o600))
+	local.declareNewArchive()
 	local.WaitForStatus("hq-1", func(status api.Status) bool { return len(status.Storage.Gaps) > 0 })
 
 	// The site deletes its events only once headquarters has archived them again.

@@ -20,11 +20,16 @@ import (
 func (f archiveFleet) unmountArchive() (remount func()) {
 	directory, movedPath := strings.TrimPrefix(f.url, "file://"), filepath.Join(f.t.TempDir(), "archive")
 	require.NoError(f.t, os.Rename(directory, movedPath))
-	require.NoError(f.t, os.Mkdir(directory, 0o700))
+	// An upload in progress can have created the directory again.
+	require.NoError(f.t, os.MkdirAll(directory, 0o700))
 	return func() {
 		require.NoError(f.t, os.RemoveAll(directory))
 		require.NoError(f.t, os.Rename(movedPath, directory))
 	}
+}
+
+func (f archiveFleet) declareNewArchive() {
+	require.NoError(f.t, os.WriteFile(filepath.Join(strings.TrimPrefix(f.url, "file://"), "new-archive"), nil, 0o600))
 }
 
 func TestSiteShipsItsDeletedEventsAgainAfterARollbackOfHeadquarters(t *testing.T) {
@@ -97,7 +102,7 @@ func TestNewArchiveContinuesAfterTheEventsThatWereLostWithThePreviousOne(t *test
 	local.waitUntilWithinBudget()
 	local.Stop("hq-1")
 	local.unmountArchive()
-	require.NoError(t, os.WriteFile(filepath.Join(strings.TrimPrefix(local.url, "file://"), "new-archive"), nil, 0o600))
+	local.declareNewArchive()
 	local.Restart("hq-1")
 
 	firstKept := findStoredLog(local.WaitForStatus("hq-1", func(status api.Status) bool { return status.Ready }), placedSite).FirstLocalPosition
@@ -189,7 +194,7 @@ func TestHeadquartersArchivesAgainAfterARestoreOfALogWithoutItsDeletedPrefix(t *
 			if isArchiveLost {
 				require.NoError(t, os.CopyFS(lostArchive, os.DirFS(directory)))
 				local.unmountArchive()
-				require.NoError(t, os.WriteFile(filepath.Join(directory, "new-archive"), nil, 0o600))
+				local.declareNewArchive()
 			}
 			local.runRestore("hq", path, "--yes", "--ignore-copies", "*")
 			local.deleteCurrentEvents("hq")
@@ -220,7 +225,7 @@ func TestSiteThatIsInitializedAgainShipsAfterANewArchive(t *testing.T) {
 	local.waitUntilWithinBudget()
 	local.Stop("hq-1")
 	local.unmountArchive()
-	require.NoError(t, os.WriteFile(filepath.Join(strings.TrimPrefix(local.url, "file://"), "new-archive"), nil, 0o600))
+	local.declareNewArchive()
 	local.Restart("hq-1")
 	local.replaceAllDisks(placedSite)
 	local.requireSuccess(placedSite, "init")

@@ -3,7 +3,6 @@ package e2e
 import (
 	"context"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -227,6 +226,7 @@ func (f *operatedFleet) restoreInRandomOrder(site string, listArguments func(rea
 func (f *operatedFleet) restoreWithEmptyArchive() {
 	path := f.createBackup(fleet.HQ)
 	f.Kill(f.ListNodeNames(fleet.HQ)...)
-	require.NoError(f.t, os.RemoveAll(filepath.Join(strings.TrimPrefix(f.url, "file://"), fleet.HQ)))
+	f.unmountArchive()
+	f.declareNewArchive()
 	f.restoreRealm(fleet.HQ, path)
 }
