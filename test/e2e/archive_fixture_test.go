@@ -106,6 +106,24 @@ func (f archiveFleet) waitUntilWithinBudget() {
 	})
 }
 
+// waitUntilReleasedFilesAreDeleted waits until headquarters has released events of the site, and no node has a file of
+// only such events. The status reports a release before that, while a repair can still upload those files.
+func (f archiveFleet) waitUntilReleasedFilesAreDeleted() {
+	f.t.Helper()
+	harness.WaitUntil(f.t, func(context.Context) error {
+		firstKept := findStoredLog(f.FetchStatus(f.WaitForLeader("hq").Name), placedSite).FirstLocalPosition
+		for _, member := range f.Realm("hq").Nodes {
+			// The name of a file is its first position.
+			paths, err := filepath.Glob(filepath.Join(member.DataDirectory, "store", "mirrors", placedSite+".0", "*.seg"))
+			require.NoError(f.t, err)
+			if firstKept == 1 || len(paths) > 1 && filepath.Base(paths[1]) <= fmt.Sprintf("%020d.seg", firstKept) {
+				return fmt.Errorf("the first kept position is %d, and node %s has the files %v", firstKept, member.Name, paths)
+			}
+		}
+		return nil
+	})
+}
+
 func (f archiveFleet) requireAllReads() {
 	f.t.Helper()
 	f.writer.requireMirrored("hq")

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -21,16 +22,28 @@ func TestRepairRefillsALostArchiveFromTheSiteAndCommitsTheRestAsGaps(t *testing.
 	local.writer.appendEvents(budgetEvents + budgetEvents/8)
 	local.waitUntilWithinBudget()
 	local.Cut(placedSite)
+	// A release in progress could upload its segment to the empty directory, which would split the gap.
+	local.Stop(local.ListNodeNames("hq")...)
 	local.unmountArchive()
+	local.Restart(local.ListNodeNames("hq")...)
 	_, err := appendUntilAnswered(t.Context(), local.NewClient("hq"), newNumberedAppend("hq/orders", 1))
 	require.NoError(t, err)
-	leader := local.WaitForLeader("hq").Name
-	local.WaitForStatus(leader, func(status api.Status) bool { return strings.Contains(status.Storage.ArchiveError, "archive repair") })
+	var leader string
+	harness.WaitUntil(t, func(context.Context) error {
+		leader = local.WaitForLeader("hq").Name
+		if storage := local.FetchStatus(leader).Storage; !strings.Contains(storage.ArchiveError, "archive repair") {
+			return fmt.Errorf("leader %s does not ask for a repair: %+v", leader, storage)
+		}
+		return nil
+	})
+	local.waitUntilReleasedFilesAreDeleted()
 
 	local.requireFailure("--declare-lost", "hq", "archive", "repair", "--yes")
 	require.Empty(t, local.FetchStatus(leader).Storage.Gaps)
 	require.Contains(t, local.requireSuccess("hq", "archive", "repair", "--yes", "--declare-lost"), "LOST: positions 1 to")
-	gaps := local.WaitForStatus(leader, func(status api.Status) bool { return status.Storage.ArchiveError == "" }).Storage.Gaps
+	gaps := local.WaitForStatus(leader, func(status api.Status) bool {
+		return status.Storage.ArchiveError == "" && len(status.Storage.Gaps) > 0
+	}).Storage.Gaps
 	require.Len(t, gaps, 1)
 	reader := newSingleAttemptClient(t, local.Fleet, leader)
 	_, err = reader.ReadEvents(t.Context(), api.ReadEventsRequest{Realm: placedSite})
@@ -91,7 +104,7 @@ func TestSiteShipsAfterItsDeletedEventsWereLostWithHeadquartersAndItsArchive(t *
 func TestKnownIssueSiteReportsAGapAsEventsLost(t *testing.T) {
 	local := startRetentionFleet(t, harness.Shape{Sites: 1, Nodes: 1, HQNodes: 1})
 	local.deleteCurrentEvents(placedSite)
-	local.WaitForStatus("hq-1", func(status api.Status) bool { return findStoredLog(status, placedSite).FirstLocalPosition > 1 })
+	local.waitUntilReleasedFilesAreDeleted()
 	local.Stop("hq-1")
 	local.unmountArchive()
 	local.Restart("hq-1")
@@ -166,7 +179,7 @@ func TestArchiveOfTheReleaseGetsAnIDAndItsLossBecomesAGap(t *testing.T) {
 	local.waitUntilWithinBudget()
 	local.Stop("hq-1")
 	local.unmountArchive()
-	require.NoError(t, os.WriteFile(filepath.Join(directory, "new-archive"), nil, 0o600))
+	local.declareNewArchive()
 	local.Restart("hq-1")
 	local.writer.appendEvents(10)
 	local.waitUntilArchived()
