@@ -184,6 +184,7 @@ func TestRestoreKeepsAcceptedClocksAgainstALinkedRealmThatIsBehind(t *testing.T)
 }
 
 func TestRestoreOnWrongClocksKeepsThemOutOfCommitTimes(t *testing.T) {
+	t.Parallel()
 	for name, offset := range map[string]time.Duration{"hours ahead": 8 * time.Hour, "a year ahead": 365 * 24 * time.Hour, "unset": time.Until(time.Unix(3600, 0))} {
 		t.Run(name, func(t *testing.T) {
 			site := startTickingSite(t, harness.Options{Shape: harness.Shape{Nodes: 1, HQNodes: 1}, ClockStepDelay: 2 * time.Hour})

@@ -89,6 +89,7 @@ func TestConsumerWhoseCursorWasRestoredDoesNotJoinTwoHistories(t *testing.T) {
 }
 
 func TestClientRefusesLostVersionsWithoutBeingGivenAHistory(t *testing.T) {
+	t.Parallel()
 	for _, command := range []string{"restore", "init"} {
 		t.Run(command, func(t *testing.T) {
 			local := startRestoreFleet(t, 1)

@@ -35,16 +35,31 @@ func startRestoreFleet(t *testing.T, siteNodeCount int) restoreFleet {
 	return restoreFleet{Fleet: harness.Start(t, harness.Options{Shape: harness.Shape{Sites: 1, Nodes: siteNodeCount, HQNodes: 3}}), t: t}
 }
 
+// runUntilAnswered repeats a command that is refused as unavailable before any output, unless its error contains expectedMessage.
+func (f restoreFleet) runUntilAnswered(expectedMessage, realm string, arguments ...string) (result harness.CommandResult) {
+	f.t.Helper()
+	harness.WaitUntil(f.t, func(context.Context) error {
+		result = f.RunCommand(realm, arguments...)
+		isExpected := expectedMessage != "" && strings.Contains(result.Stderr, expectedMessage)
+		if result.ExitCode != 0 && result.Stdout == "" && strings.Contains(result.Stderr, "realmlog: unavailable: ") && !isExpected {
+			f.t.Logf("repeating %q after %s", arguments, result.Stderr)
+			return errors.New(result.Stderr)
+		}
+		return nil
+	})
+	return result
+}
+
 func (f restoreFleet) requireSuccess(realm string, arguments ...string) string {
 	f.t.Helper()
-	result := f.RunCommand(realm, arguments...)
+	result := f.runUntilAnswered("", realm, arguments...)
 	require.Zero(f.t, result.ExitCode, "%s%s", result.Stdout, result.Stderr)
 	return result.Stdout
 }
 
 func (f restoreFleet) requireFailure(expectedMessage, realm string, arguments ...string) {
 	f.t.Helper()
-	result := f.RunCommand(realm, arguments...)
+	result := f.runUntilAnswered(expectedMessage, realm, arguments...)
 	require.NotZero(f.t, result.ExitCode, result.Stdout)
 	require.Contains(f.t, result.Stderr, expectedMessage)
 }
