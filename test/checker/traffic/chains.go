@@ -142,11 +142,14 @@ func (s *Session) RecordRestore(restore checker.Restore) {
 
 // completeChainHistory is CompleteHistory after the writers have stopped.
 func (s *Session) completeChainHistory(ctx context.Context, settleTimeout time.Duration) error {
+	s.reportProgress("the load has ended")
 	err := s.waitUntilSettled(ctx, settleTimeout)
 	if err == nil && s.hasBuilds() {
+		s.reportProgress("all nodes are ready and current")
 		err = s.recordCopiedOutputs(ctx, settleTimeout)
 	}
 	if err == nil {
+		s.reportProgress("the outputs of the pipelines are recorded")
 		err = errors.Join(s.waitUntilSettled(ctx, settleTimeout), s.waitForReaders(ctx, settleTimeout))
 	}
 	s.chains.stopReaders()
