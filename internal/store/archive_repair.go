@@ -13,7 +13,7 @@ import (
 	"github.com/kolvana/realmlog/internal/store/machine"
 )
 
-// gapSearchPauseFactor times the duration of a search for the events of gaps passes before the next, because it lists the archive.
+// gapSearchPauseFactor times the cost of a search for the events of gaps passes before the next, because it lists the archive.
 const gapSearchPauseFactor = 100
 
 // gapProbeConcurrency hides the round trips to the sites of many gaps.
@@ -140,7 +140,7 @@ func (a *archiver) refillGaps(ctx context.Context) error {
 		canRefill, err = view.CanRefillGap(ctx, a.writer)
 		return err
 	})
-	a.nextGapSearch = start.Add(gapSearchPauseFactor * time.Since(start))
+	a.nextGapSearch = start.Add(gapSearchPauseFactor * a.gapSearches.recordPass(time.Since(start)))
 	if !canRefill {
 		return err
 	}

@@ -88,8 +88,9 @@ func (s *Store) runArchiver(ctx context.Context) error {
 type archiver struct {
 	store  *Store
 	writer *archive.Writer
-	// nextGapSearch belongs to the goroutine of writer.
+	// nextGapSearch and gapSearches belong to the goroutine of writer.
 	nextGapSearch time.Time
+	gapSearches   passCosts
 	point, tail   uploadProgress
 }
 

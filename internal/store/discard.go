@@ -66,12 +66,13 @@ func (s *Store) DiscardedAppends() uint64 { return s.discardedAppends.Load() }
 func (s *Store) runDiscardMonitor(ctx context.Context) error {
 	// A set of uncommitted appends is compared once, after their proposers have had the time to repeat them.
 	passCounts := map[discarded.Set]int{}
+	var comparisons passCosts
 	for pause := time.Duration(0); notify.Sleep(ctx, pause) == nil; {
 		start := time.Now()
 		if err := errors.Join(s.extractQuarantinedAppends(), s.countDiscarded(passCounts)); err != nil {
 			slog.Warn("cannot compare the discarded appends with the log", "error", err)
 		}
-		pause = max(discardCheckInterval, min(scrubPauseFactor*time.Since(start), s.config.ScrubInterval))
+		pause = max(discardCheckInterval, min(scrubPauseFactor*comparisons.recordPass(time.Since(start)), s.config.ScrubInterval))
 	}
 	return nil
 }

@@ -17,8 +17,11 @@ import (
 	"github.com/kolvana/realmlog/internal/store/machine"
 )
 
-// failurePauseFactor times the duration of a failed deletion passes before the next, because its pages occupy the log.
+// failurePauseFactor times the cost of a failed deletion passes before the next, because its pages occupy the log.
 const failurePauseFactor = 10
+
+// deletionCosts has the passes that have found nothing to delete, and the deletions that have failed since the last success.
+type deletionCosts struct{ plans, failures passCosts }
 
 // Uplink is the source of deleted events.
 type Uplink struct {
@@ -74,12 +77,13 @@ func (s *Store) runFileDeletion(ctx context.Context) error {
 func (s *Store) runFloorWriter(ctx context.Context) error {
 	// Only the archive knows when events were uploaded, so a node asks for expired ones at intervals.
 	var nextAgeCheck time.Time
+	var costs deletionCosts
 	for pause := retentionInterval; s.config.Retention != (RetentionConfig{}) && notify.Sleep(ctx, pause) == nil; {
 		var err error
 		pause = 0
 		if s.findLeadingTerm() > 0 {
 			checksAge := !time.Now().Before(nextAgeCheck)
-			if pause, err = s.deleteDueEvents(ctx, checksAge); checksAge && err == nil {
+			if pause, err = s.deleteDueEvents(ctx, checksAge, &costs); checksAge && err == nil {
 				nextAgeCheck = time.Now().Add(s.config.Retention.MaxAge / machine.DeletionStepDivisor)
 			}
 		}
@@ -90,7 +94,7 @@ func (s *Store) runFloorWriter(ctx context.Context) error {
 }
 
 // deleteDueEvents runs one deletion, if any is due and permitted, and returns the pause before the next.
-func (s *Store) deleteDueEvents(ctx context.Context, checksAge bool) (pause time.Duration, _ error) {
+func (s *Store) deleteDueEvents(ctx context.Context, checksAge bool, costs *deletionCosts) (pause time.Duration, _ error) {
 	planner := machine.FloorPlanner{MaxBytes: s.config.Retention.MaxBytes}
 	if checksAge {
 		planner.MaxAge = s.config.Retention.MaxAge
@@ -110,11 +114,12 @@ func (s *Store) deleteDueEvents(ctx context.Context, checksAge bool) (pause time
 	start := time.Now()
 	plan, planErr := planner.PlanFloors(s.machine.View())
 	if plan.Limits == nil {
-		return measurementPauseFactor*(time.Since(start)-permitDuration) + permitDuration, planErr
+		return measurementPauseFactor*costs.plans.recordPass(time.Since(start)-permitDuration) + permitDuration, planErr
 	}
 	if err := s.raiseFloors(ctx, plan); err != nil {
-		return failurePauseFactor * time.Since(start), errors.Join(err, planErr)
+		return failurePauseFactor * costs.failures.recordPass(time.Since(start)), errors.Join(err, planErr)
 	}
+	costs.failures = passCosts{}
 	return 0, planErr
 }
 

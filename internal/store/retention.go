@@ -22,7 +22,7 @@ const (
 	maxSegmentBytes = 16 << 20
 	// Deletion starts 1/budgetMarginDivisor below the budget, which covers the growth between two passes.
 	budgetMarginDivisor = 8
-	// Passes are retentionInterval apart, or measurementPauseFactor times as long as measuring the files took.
+	// Passes are retentionInterval apart, or measurementPauseFactor times the cost of measuring the files.
 	retentionInterval      = time.Second
 	measurementPauseFactor = 100
 	// usageInterval replaces retentionInterval on a node without a budget.
@@ -56,10 +56,11 @@ func (s *Store) runRetention(ctx context.Context) error {
 	if hasBudget {
 		interval = retentionInterval
 	}
+	var measurements passCosts
 	for ctx.Err() == nil {
 		start := time.Now()
 		usedBytes := s.measureLogs()
-		pause := max(interval, measurementPauseFactor*time.Since(start))
+		pause := max(interval, measurementPauseFactor*measurements.recordPass(time.Since(start)))
 		var err error
 		if s.consensus.Status().Confirmed {
 			err = s.commitUpstreamMark(ctx)
