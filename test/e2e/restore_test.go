@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -35,13 +36,16 @@ func startRestoreFleet(t *testing.T, siteNodeCount int) restoreFleet {
 	return restoreFleet{Fleet: harness.Start(t, harness.Options{Shape: harness.Shape{Sites: 1, Nodes: siteNodeCount, HQNodes: 3}}), t: t}
 }
 
-// runUntilAnswered repeats a command that is refused as unavailable before any output, unless its error contains expectedMessage.
+// unansweredPattern matches the errors of a command that an election or a stalled node has interrupted.
+var unansweredPattern = regexp.MustCompile(`realmlog: (unavailable|outcome_unknown): `)
+
+// runUntilAnswered repeats a command that is interrupted before any output, unless its error contains expectedMessage.
 func (f restoreFleet) runUntilAnswered(expectedMessage, realm string, arguments ...string) (result harness.CommandResult) {
 	f.t.Helper()
 	harness.WaitUntil(f.t, func(context.Context) error {
 		result = f.RunCommand(realm, arguments...)
 		isExpected := expectedMessage != "" && strings.Contains(result.Stderr, expectedMessage)
-		if result.ExitCode != 0 && result.Stdout == "" && strings.Contains(result.Stderr, "realmlog: unavailable: ") && !isExpected {
+		if result.ExitCode != 0 && result.Stdout == "" && unansweredPattern.MatchString(result.Stderr) && !isExpected {
 			f.t.Logf("repeating %q after %s", arguments, result.Stderr)
 			return errors.New(result.Stderr)
 		}
