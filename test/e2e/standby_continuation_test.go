@@ -30,10 +30,8 @@ var standbyShape = harness.Shape{Sites: 1, Nodes: 1, HQNodes: 1, HasStandby: tru
 
 // connectBothDataCentres returns a client of whichever data centre serves hq.
 func (f exportFleet) connectBothDataCentres() *client.Client {
-	connection, err := f.Credentials().NewClient(client.Config{Realm: "hq", Endpoints: append(f.Realm("hq").Endpoints(), f.Realm(fleet.Standby).Endpoints()...)})
-	require.NoError(f.t, err)
-	f.t.Cleanup(func() { _ = connection.Close() })
-	return connection
+	// The calls must outlast the restart of the nodes on a slow host.
+	return f.OpenClient(client.Config{Realm: "hq", Endpoints: append(f.Realm("hq").Endpoints(), f.Realm(fleet.Standby).Endpoints()...), RetryTimeout: time.Minute})
 }
 
 func (f exportFleet) cutStandbyOff() {
@@ -69,8 +67,9 @@ func openRunningConsumer(t *testing.T, store *client.Client, name string, progre
 func (c *runningConsumer) receiveOrders(count int) (ids []string) {
 	c.t.Helper()
 	for len(ids) < count {
-		page, err, _ := c.nextPage()
+		page, err, isOpen := c.nextPage()
 		require.NoError(c.t, err)
+		require.True(c.t, isOpen, "the pages have ended after orders %v", ids)
 		for _, received := range page.Events {
 			if strings.Contains(received.Stream, "/orders/") {
 				ids = append(ids, received.ID)
@@ -112,6 +111,7 @@ func TestPlannedSwitchNeedsNoConfirmationAndContinuesJobs(t *testing.T) {
 		for received := ""; received != id; {
 			page, err, _ := nextPage()
 			require.NoError(t, err)
+			require.NotEmpty(t, page.Events)
 			received = page.Events[len(page.Events)-1].ID
 			member.Acknowledge(page.Events[len(page.Events)-1])
 		}
@@ -168,7 +168,9 @@ func TestConsumersLoseOnlyWhatTheStandbyLacked(t *testing.T) {
 	_, err = openRunningConsumer(t, promoted, "unknown", api.Progress{})
 	require.ErrorContains(t, err, "--processed")
 	_, err = client.JoinGroup(t.Context(), promoted, "orders", client.GroupOptions{Progress: api.Progress{Processed: lostToken}})
+	require.Error(t, err)
 	lost := api.AsError(err, api.CodeInternal).Lost
+	require.NotNil(t, lost, "%v", err)
 	require.Equal(t, promotion.ParentPosition+1, lost.First)
 	require.GreaterOrEqual(t, lost.Last, lostPosition)
 	member, err := client.JoinGroup(t.Context(), promoted, "orders", client.GroupOptions{Progress: api.Progress{Processed: keptToken}})

@@ -84,7 +84,8 @@ func TestSitesFollowAPromotionAndFenceThePartitionedHeadquarters(t *testing.T) {
 	local.waitForIDs("hq", "site-02", readings, "confirmed")
 	local.waitForIDs(fleet.Standby, "site-02", readings, "confirmed")
 	local.waitForRoute("site-02", "hq")
-	local.appendIDs("site-02", prices, "forwarded")
+	_, err := forwardUntilAnswered(t.Context(), local.NewClient("site-02"), newAppendOfIDs(prices, api.AnyVersion, "forwarded"))
+	require.NoError(t, err)
 	for _, site := range []string{"site-01", "site-02"} {
 		local.waitForIDs(site, "hq", prices, "kept", "new", "forwarded")
 		local.waitForIDs(site, "hq-fork-1", prices, "kept", "lost")
