@@ -29,6 +29,15 @@ func (f exportFleet) recoverRealm(survivor string, flags ...string) (recovery ap
 	return recovery
 }
 
+// wipeMajority returns once no survivor leads. A leader that has yet to miss the lost nodes would refill their replacements, so no recovery would be needed.
+func (f exportFleet) wipeMajority(lost, survivors []string) {
+	f.t.Helper()
+	f.Wipe(lost...)
+	for _, name := range survivors {
+		f.WaitForStatus(name, func(status api.Status) bool { return status.State != api.StateLeader })
+	}
+}
+
 func TestRecoverJoinsTheEventsOfASurvivorAndOfHeadquarters(t *testing.T) {
 	const stream = "site-01/readings"
 	local := startExportFleet(t, harness.Options{Shape: harness.Shape{Sites: 1, Nodes: 3, HQNodes: 1}, TLS: true})
@@ -72,7 +81,7 @@ func TestRecoverKeepsTheRoleAndThePlacedMirrorsOfAPromotedRealm(t *testing.T) {
 	local.WaitForPosition(fleet.Standby, "hq", local.appendIDs(fleet.Standby, ordersStream, "promoted"))
 	local.WaitForMirror(fleet.Standby, "site-01")
 	lost := []string{"standby-1", "standby-2", "standby-3"}
-	local.Wipe(lost...)
+	local.wipeMajority(lost, []string{"standby-4"})
 	local.Restart(lost...)
 	for _, name := range lost {
 		local.FetchStatus(name)
@@ -93,7 +102,7 @@ func TestRecoveredHeadquartersFetchesTheSegmentsOfItsLostNodes(t *testing.T) {
 	placed, writer := startPlacedFleet(t)
 	local := exportFleet{placed}
 	holders, survivors := local.findCopyset(writer)
-	local.Wipe(holders...)
+	local.wipeMajority(holders, survivors)
 	local.requireFailure("segments of mirrors are placed on it", "hq", "recover", "--yes")
 	local.Restart(holders...)
 	for _, name := range holders {
