@@ -1,4 +1,4 @@
-// Package architecture_test checks the code against the package table of docs/internals/architecture.md.
+// Package architecture_test checks the code against the layers of docs/internals/architecture.md.
 package architecture_test
 
 import (
@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path"
-	"regexp"
 	"strings"
 	"testing"
 
@@ -19,16 +18,14 @@ const modulePrefix = "github.com/kolvana/realmlog/"
 
 var repository = os.DirFS("../..")
 
-// readLayers returns the directories in the first column of the table, from the top.
-func readLayers(t *testing.T) (layers []string) {
+// readLayers returns the directories in the code block of the section "Layers", from the top.
+func readLayers(t *testing.T) []string {
 	page, err := fs.ReadFile(repository, "docs/internals/architecture.md")
 	require.NoError(t, err)
-	_, section, _ := strings.Cut(string(page), "\n## Packages\n")
-	section, _, _ = strings.Cut(section, "\n## ")
-	for _, row := range regexp.MustCompile("(?m)^\\| `([^|]*)` \\|").FindAllStringSubmatch(section, -1) {
-		layers = append(layers, strings.Split(row[1], "`, `")...)
-	}
-	return layers
+	_, section, _ := strings.Cut(string(page), "\n## Layers\n")
+	_, block, _ := strings.Cut(section, "```text\n")
+	block, _, _ = strings.Cut(block, "```")
+	return strings.Fields(block)
 }
 
 // findLayer returns the index of the innermost layer that contains directory, or -1.
@@ -83,7 +80,7 @@ func TestEveryPackageIsInALayerAndImportsPointDown(t *testing.T) {
 	for directory, imports := range readImports(t) {
 		index := findLayer(layers, directory)
 		hasPackage[index] = true
-		assert.NotEqual(t, -1, index, "add %s to the package table of docs/internals/architecture.md", directory)
+		assert.NotEqual(t, -1, index, "add %s to the layers of docs/internals/architecture.md", directory)
 		for _, imported := range imports {
 			assert.GreaterOrEqual(t, findLayer(layers, imported), index, "%s imports %s, which is not below it", directory, imported)
 		}
