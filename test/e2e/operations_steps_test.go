@@ -95,6 +95,30 @@ func (f *operatedFleet) restoreRealm(realm string, arguments ...string) {
 			f.resolveFork(offered.Realm, realm, f.allocateArchiveName())
 		}
 	}
+	if realm != fleet.HQ || f.url == "" {
+		return
+	}
+	for _, site := range f.Sites() {
+		hasAnswered := func(offered api.LogCopy) bool { return offered.Realm == site.Name && offered.State != api.CopyNoAnswer }
+		if !slices.ContainsFunc(incarnation.Copies, hasAnswered) {
+			f.absentSites = append(f.absentSites, site.Name)
+		}
+	}
+}
+
+// resolveForksOfAbsentSites requires that headquarters has appended events since its restore.
+func (f *operatedFleet) resolveForksOfAbsentSites() {
+	for _, site := range f.absentSites {
+		end := f.FetchStatus(f.WaitForLeader(fleet.HQ).Name).Position
+		status := f.WaitForStatus(f.WaitForLeader(site).Name, func(status api.Status) bool {
+			mirror := fleet.FindMirrorStatus(status, fleet.HQ)
+			return mirror.Fork != "" || mirror.Position >= end && fleet.FindLinkStatus(status, fleet.HQ).Connected
+		})
+		if fleet.FindMirrorStatus(status, fleet.HQ).Fork != "" {
+			f.resolveFork(site, fleet.HQ, f.allocateArchiveName())
+		}
+	}
+	f.absentSites = nil
 }
 
 // restoreFromOldFile relies on the archive or on other realms for the later events.

@@ -45,6 +45,8 @@ type operatedFleet struct {
 	archiveCount int
 	// hasAbandonedHistory is set once a restore of headquarters has omitted events that the archive may have.
 	hasAbandonedHistory bool
+	// absentSites have not answered the last restore of headquarters, so they may have events that it has lost.
+	absentSites []string
 	// hasLateEvents is set once the sites' copies of headquarters are no longer in the order of its positions.
 	hasLateEvents atomic.Bool
 	// exportPositions has, while the sites fetch an interruption of their export, the position at which it resumes for each.
@@ -198,6 +200,7 @@ func (f *operatedFleet) appendToAllRealms() eventModel {
 }
 
 func (f *operatedFleet) publishModel(model eventModel) {
+	f.resolveForksOfAbsentSites()
 	for _, site := range f.Sites() {
 		f.WaitForMirror(fleet.HQ, site.Name)
 		f.WaitForMirror(site.Name, fleet.HQ)

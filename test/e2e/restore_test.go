@@ -54,9 +54,17 @@ func (f restoreFleet) runUntilAnswered(expectedMessage, realm string, arguments 
 	return result
 }
 
+// requireSuccess repeats a command of an operator whose node has stalled before it answered.
 func (f restoreFleet) requireSuccess(realm string, arguments ...string) string {
 	f.t.Helper()
 	result := f.runUntilAnswered("", realm, arguments...)
+	if slices.Contains([]string{"archive", "fork", "restore", "retire"}, arguments[0]) && strings.Contains(result.Stderr, "outcome_unknown: no answer from") {
+		f.t.Logf("repeating %v after: %s", arguments, result.Stderr)
+		result = f.runUntilAnswered("", realm, arguments...)
+		if arguments[0] == "fork" && strings.Contains(result.Stderr, "has not forked") {
+			return result.Stdout // The first attempt has resolved the fork.
+		}
+	}
 	require.Zero(f.t, result.ExitCode, "%s%s", result.Stdout, result.Stderr)
 	return result.Stdout
 }
