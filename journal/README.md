@@ -185,6 +185,7 @@ Each `bug-*.md` describes one bug: who found it, its cause, its fix, its test an
 | [combination-checks](combination-checks.md) | What fails when placement, retention, forks and restores meet? |
 | [intermittent-unit-tests](intermittent-unit-tests.md) | Which package tests fail intermittently on a loaded host, and why? |
 | [intermittent-process-tests](intermittent-process-tests.md) | Which tests on real processes depend on timing or on the absence of elections? |
+| [intermittent-restore-tests](intermittent-restore-tests.md) | Why did tests of forks, restores and archive repairs fail at times? |
 | [bug-ci-host-stalls](bug-ci-host-stalls.md) | Why did five fault tests fail only in CI, and where does the time of CI go? |
 | [review](review.md) | What did a review of builds, defaults and structure find? |
 | [build-review](build-review.md) | What did following a want to its output find? |
