@@ -2,6 +2,7 @@
 
 One file per design decision: the problem, the options with their numbers, and what failed.
 Each `bug-*.md` describes one bug: who found it, its cause, its fix, its test and its cost. [promises](promises.md) lists what the testers check.
+Hashes from between eaad2ed and 4e80d14, and from between 95c02e4 and 4250d2a, no longer resolve, because each of those ranges is now one commit.
 
 ## Goals and measurements
 
