@@ -141,16 +141,26 @@ func (n *testNode) tryAppend(appends []api.StreamAppend) (results []api.AppendRe
 	return results, err
 }
 
+func isRetriable(err error) bool {
+	return api.IsTransient(err) || api.CodeOf(err) == api.CodeOutcomeUnknown
+}
+
 // retryCall repeats call while a client would: after a transient error or an unknown outcome.
 func retryCall[T any](t *testing.T, call func(context.Context) (T, error)) (T, error) {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
 	for {
 		result, err := call(ctx)
-		if !api.IsTransient(err) && api.CodeOf(err) != api.CodeOutcomeUnknown || notify.Sleep(ctx, pollInterval) != nil {
+		if !isRetriable(err) || notify.Sleep(ctx, pollInterval) != nil {
 			return result, err
 		}
 	}
+}
+
+// retryCommand is retryCall for a call without a result.
+func retryCommand(t *testing.T, command func(context.Context) error) error {
+	_, err := retryCall(t, func(ctx context.Context) (any, error) { return nil, command(ctx) })
+	return err
 }
 
 func (n *testNode) appendWithRetries(appends []api.StreamAppend) ([]api.AppendResult, error) {
@@ -203,10 +213,16 @@ func mirrorOrigin(origin *machinetest.Node, holders ...*testNode) {
 	}
 	proposer := holders[0]
 	current, _ := proposer.Origin(origin.Realm)
-	_, err := retryCall(proposer.realm.t, func(ctx context.Context) (any, error) {
-		return nil, proposer.CommitWatermarks(ctx, []Watermark{origin.NewWatermark(current, origin.View().Position())})
-	})
-	require.NoError(proposer.realm.t, err)
+	require.NoError(proposer.realm.t, retryCommand(proposer.realm.t, func(ctx context.Context) error {
+		return proposer.CommitWatermarks(ctx, []Watermark{origin.NewWatermark(current, origin.View().Position())})
+	}))
+}
+
+// commitConflict records a fork of the first mirror of site.
+func (n *testNode) commitConflict() {
+	require.NoError(n.realm.t, retryCommand(n.realm.t, func(ctx context.Context) error {
+		return n.CommitFork(ctx, "site", 0, "conflict", Lineage{{ID: "other"}})
+	}))
 }
 
 func waitUntil(t *testing.T, description string, condition func() bool) {

@@ -63,7 +63,7 @@ func TestRestoreIsRefusedWhileAnAbandonedOneMayCommit(t *testing.T) {
 	_, err := target.Restore(ctx, api.RestoreRequest{}, bytes.NewReader(data), findNoCopies)
 	require.Equal(t, api.CodeOutcomeUnknown, api.CodeOf(err))
 	for _, node := range realm.nodes {
-		_, err = node.restoreBackup(data)
+		_, err = node.tryRestore(data)
 		require.ErrorContains(t, err, "already running an init or a restore", node.name)
 	}
 	release()

@@ -26,8 +26,17 @@ func (n *testNode) takeBackup(request api.BackupRequest) []byte {
 	return output.Bytes()
 }
 
-func (n *testNode) restoreBackup(data []byte) (api.Incarnation, error) {
+func (n *testNode) tryRestore(data []byte) (api.Incarnation, error) {
 	return n.Restore(n.realm.t.Context(), api.RestoreRequest{}, bytes.NewReader(data), findNoCopies)
+}
+
+// restoreBackup repeats a restore that is refused because a member has not answered in time.
+func (n *testNode) restoreBackup(data []byte) (incarnation api.Incarnation, err error) {
+	waitUntil(n.realm.t, "every member answers the restore", func() bool {
+		incarnation, err = n.tryRestore(data)
+		return !api.IsTransient(err)
+	})
+	return incarnation, err
 }
 
 func findNoCopies(context.Context, CopySearch) ([]api.LogCopy, error) { return nil, nil }
@@ -72,7 +81,7 @@ func TestRestoreRefusesBadBackupsAndResumesAfterInterruption(t *testing.T) {
 	target := startEmptyRealm(t, nil).nodes[0]
 	_, err := target.restoreBackup(source.takeBackup(api.BackupRequest{Realm: "site"}))
 	require.ErrorContains(t, err, `the backup is of realm "site"`)
-	_, err = target.restoreBackup(source.takeBackup(api.BackupRequest{Realm: "hq", After: 1024}))
+	_, err = target.tryRestore(source.takeBackup(api.BackupRequest{Realm: "hq", After: 1024}))
 	require.ErrorContains(t, err, "has not staged")
 	for _, invalid := range [][]byte{nil, []byte("{}"), flipped, data[:len(data)/2]} {
 		_, err := target.restoreBackup(invalid)
@@ -159,9 +168,11 @@ func TestResolvingAForkEndsTheSubscriptionsOfItsRealm(t *testing.T) {
 		return api.CodeOf(err), nil
 	})
 	waitUntil(t, "the reader waits", func() bool { return node.watchers.countWatches() == 1 })
-	require.NoError(t, node.CommitFork(t.Context(), "site", 0, "conflict", Lineage{{ID: "other"}}))
+	node.commitConflict()
 	awaitResolution := startCall(t, func() (api.ForkResolution, error) {
-		return node.ResolveFork(t.Context(), api.ResolveForkRequest{Realm: "site"})
+		return retryCall(t, func(ctx context.Context) (api.ForkResolution, error) {
+			return node.ResolveFork(ctx, api.ResolveForkRequest{Realm: "site"})
+		})
 	})
 	waitUntil(t, "the mirror is archived", func() bool { return len(node.machine.View().Histories()) == 2 })
 	successor := machinetest.Open(t, machine.Config{Realm: "site"})
@@ -199,13 +210,16 @@ func TestFenceKeepsTheHistoryAndAnUnknownHistoryIsRefused(t *testing.T) {
 	t.Parallel()
 	node := startRealm(t, nil).nodes[0]
 	mirrorOrigin(machinetest.NewRealm(t, "site", 10), node)
-	page, err := node.ReadEvents(t.Context(), api.ReadEventsRequest{Realm: "site"})
+	page, err := node.readEvents(api.ReadEventsRequest{Realm: "site"})
 	require.NoError(t, err)
 	// The call waits for a watermark that only shipping would commit.
 	ctx, cancel := context.WithCancel(t.Context())
 	awaitFence := startCall(t, func() (api.Code, error) {
-		_, err := node.FenceMirror(ctx, api.FenceRequest{Realm: "site"})
-		return api.CodeOf(err), nil
+		for {
+			if _, err := node.FenceMirror(ctx, api.FenceRequest{Realm: "site"}); ctx.Err() != nil || !api.IsTransient(err) {
+				return api.CodeOf(err), nil
+			}
+		}
 	})
 	waitUntil(t, "the fence is applied", func() bool {
 		origin, _ := node.machine.View().Origin("site")
@@ -221,7 +235,7 @@ func TestFenceKeepsTheHistoryAndAnUnknownHistoryIsRefused(t *testing.T) {
 	require.Empty(t, readCode("site", 5, page.History))
 	require.Equal(t, api.CodeUnavailable, readCode("site", 50, unknownHistory), "another node may be ahead")
 	require.Equal(t, api.CodeUnavailable, readCode("site", 5, unknownHistory), "another node may have applied a resolved fork")
-	_, err = node.ReadEvents(t.Context(), api.ReadEventsRequest{Realm: "site", After: 5, History: unknownHistory})
+	_, err = node.readEvents(api.ReadEventsRequest{Realm: "site", After: 5, History: unknownHistory})
 	require.Equal(t, api.CodeFailedPrecondition, api.CodeOf(err))
 	for _, realm := range []string{"hq", ""} {
 		require.Equal(t, api.CodeFailedPrecondition, readCode(realm, 5, unknownHistory), realm)

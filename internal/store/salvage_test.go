@@ -126,10 +126,10 @@ func TestSalvageRebuildsTheMergedOrder(t *testing.T) {
 		realm, site := startRealm(t, nil), machinetest.NewRealm(t, "site", 10)
 		survivor := realm.nodes[0]
 		mirrorOrigin(site, realm.nodes...)
-		require.NoError(t, survivor.CommitFork(t.Context(), "site", 0, "conflict", Lineage{{ID: "other"}}))
+		survivor.commitConflict()
 		command, _, err := survivor.machine.View().PlanForkResolution("site", "")
 		require.NoError(t, err)
-		require.NoError(t, survivor.commit(t.Context(), command))
+		require.NoError(t, retryCommand(t, func(ctx context.Context) error { return survivor.commit(ctx, command) }))
 		successor := machinetest.Open(t, machine.Config{Realm: "site"})
 		successor.RealmID = "other"
 		successor.AppendEvents("new", 3)

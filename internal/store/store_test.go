@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -301,15 +302,21 @@ func TestRequestsOfOneCallHaveIndependentOutcomes(t *testing.T) {
 	}
 	requests[3].Appends[0].ExpectedVersion = 5
 	outcomes := make([]string, len(requests))
-	var unanswered sync.WaitGroup
-	unanswered.Add(len(requests))
-	node.AppendAll(requests, func(tag uint64, results []api.AppendResult, err error) {
-		defer unanswered.Done()
-		outcomes[tag] = string(api.CodeOf(err))
-		if err == nil {
-			outcomes[tag] = fmt.Sprint(results[0].Stream, "@", results[0].LastVersion)
-		}
-	})
-	unanswered.Wait()
+	require.NoError(t, retryCommand(t, func(context.Context) error {
+		failures := make([]error, len(requests))
+		var unanswered sync.WaitGroup
+		unanswered.Add(len(requests))
+		node.AppendAll(slices.Clone(requests), func(tag uint64, results []api.AppendResult, err error) {
+			defer unanswered.Done()
+			outcomes[tag] = string(api.CodeOf(err))
+			if err == nil {
+				outcomes[tag] = fmt.Sprint(results[0].Stream, "@", results[0].LastVersion)
+			} else if isRetriable(err) {
+				failures[tag] = err
+			}
+		})
+		unanswered.Wait()
+		return cmp.Or(failures...)
+	}))
 	require.Equal(t, []string{"invalid_argument", "hq/a@1", "unknown_realm", "wrong_expected_version", "hq/c@0"}, outcomes)
 }

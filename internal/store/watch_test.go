@@ -12,10 +12,9 @@ func TestEventsWakeOnlyTheReadersOfTheirTypes(t *testing.T) {
 	t.Parallel()
 	node := startRealm(t, nil).nodes[0]
 	appendType := func(stream, eventType string) {
-		done := make(chan error, 1)
 		events := []api.NewEvent{{ID: eventType, Type: eventType, Data: []byte("{}")}}
-		node.Append([]api.StreamAppend{{Stream: stream, ExpectedVersion: api.AnyVersion, Events: events}}, func(_ []api.AppendResult, err error) { done <- err })
-		require.NoError(t, <-done)
+		_, err := node.appendWithRetries([]api.StreamAppend{{Stream: stream, ExpectedVersion: api.AnyVersion, Events: events}})
+		require.NoError(t, err)
 	}
 	awaitEvent := startCall(t, func() (api.Event, error) {
 		request := api.ReadEventsRequest{Filter: api.Filter{StreamPrefix: "hq/door-", Types: []string{"Opened", "Closed"}}, Wait: true}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -19,7 +20,9 @@ func TestGroupCommitsEveryCallersWatermarksAndNoOtherCommand(t *testing.T) {
 	for _, origin := range origins {
 		command := machine.EncodeWatermarks([]Watermark{{Origin: origin, Mark: event.Mark{Position: 5}}})
 		require.Error(t, node.CommitWatermarksInGroup(t.Context(), command[:len(command)-1]))
-		calls.Go(func() error { return node.CommitWatermarksInGroup(t.Context(), command) })
+		calls.Go(func() error {
+			return retryCommand(t, func(ctx context.Context) error { return node.CommitWatermarksInGroup(ctx, command) })
+		})
 	}
 	require.NoError(t, calls.Wait())
 	for _, origin := range origins {
