@@ -10,8 +10,11 @@ import (
 )
 
 const (
-	// maxPermitDuration ends a permit early, so that no request grows with the range. The requester then asks for the rest.
-	maxPermitDuration = 5 * time.Second
+	// maxPermitDuration ends a permit early, and the requester asks for the rest. A request whose link ends has no result,
+	// so this is also how long a link must last for a deletion to make progress.
+	maxPermitDuration = 500 * time.Millisecond
+	// readBackSlotTimeout bounds the wait for one of maxConcurrentReadBacks.
+	readBackSlotTimeout = 5 * time.Second
 	// maxConcurrentReadBacks bounds the memory that the requests of all linked realms use.
 	maxConcurrentReadBacks = 2
 )
@@ -32,7 +35,7 @@ func (s *Store) newPermitIssuer(ctx context.Context) machine.PermitIssuer {
 			return context.DeadlineExceeded
 		}
 		isFirst = false
-		waitContext, cancel := context.WithTimeout(ctx, maxPermitDuration)
+		waitContext, cancel := context.WithTimeout(ctx, readBackSlotTimeout)
 		defer cancel()
 		if err := s.readBackSlots.Acquire(waitContext, 1); err != nil {
 			return fmt.Errorf("node %q is busy with other deletion permits: %w", s.config.Node, err)

@@ -59,6 +59,7 @@ func (p *FloorPlanner) PlanFloors(view *View) (FloorPlan, error) {
 	candidates, pendingBytes, failures := listDeletionCandidates(view)
 	// The lists come first, so that a file that is deleted meanwhile does not count as an excess.
 	excessBytes, minGainBytes := p.MeasureExcess()-pendingBytes, minGainFactor*int64(view.CheckpointBytes())
+	sortCandidates(candidates, excessBytes)
 	assumePermit := func(_ Log, request PermitRequest) api.Position { return request.Limit }
 	if _, freedBytes := p.selectLimits(candidates, excessBytes, assumePermit); freedBytes <= minGainBytes {
 		return FloorPlan{}, failures
@@ -101,10 +102,20 @@ func listDeletionCandidates(view *View) (candidates []deletionCandidate, pending
 	return candidates, pendingBytes, failures
 }
 
-// selectLimits deletes from the own log last.
+// sortCandidates orders the requests for permits. An excess is deleted from the own log last. Otherwise
+// the log with the most to delete is first, so that none starves if the uplink ends after the first requests of each plan.
+func sortCandidates(candidates []deletionCandidate, excessBytes int64) {
+	slices.Reverse(candidates)
+	if excessBytes <= 0 {
+		slices.SortStableFunc(candidates, func(first, second deletionCandidate) int {
+			return cmp.Compare(countFileBytes(second.files, second.end), countFileBytes(first.files, first.end))
+		})
+	}
+}
+
 func (p *FloorPlanner) selectLimits(candidates []deletionCandidate, excessBytes int64, permit permitFunc) (limits map[string]api.Position, freedBytes int64) {
 	limits = map[string]api.Position{}
-	for _, candidate := range slices.Backward(candidates) {
+	for _, candidate := range candidates {
 		log, end := candidate.log, candidate.floor
 		extendEnd := func(limit api.Position, minAge time.Duration) {
 			if limit = min(limit, candidate.end); limit > end {

@@ -180,6 +180,28 @@ func TestAgeCountsFromTheUploadWhateverTheClocksAndLaterAppends(t *testing.T) {
 	require.Equal(t, f.findSealedEnd(), planLimit(time.Hour))
 }
 
+func TestLogWithTheMostExpiredEventsGetsTheFirstRequestForAPermit(t *testing.T) {
+	f := newPermitFleet(t)
+	require.NoError(t, f.site.RaiseFloor(2048))
+	standby := openLinkedRealm(t, "standby", nil)
+	standby.Mirror(f.site, f.site.View().Position())
+	for _, expectedOrigin := range []string{"site", "standby"} {
+		var origins []string
+		planner := machinetest.NewFloorPlanner(standby.View())
+		planner.MaxAge, planner.MeasureExcess = time.Hour, func() int64 { return 0 }
+		planner.ObtainPermit = func(request machine.PermitRequest) (machine.Permit, error) {
+			origins = append(origins, request.Origin)
+			return machine.Permit{}, machine.ErrNoUplink
+		}
+		_, err := planner.PlanFloors(standby.View())
+		require.ErrorIs(t, err, machine.ErrNoPermit)
+		require.Equal(t, expectedOrigin, origins[0])
+		for range 24 {
+			standby.AppendEvents(expectedOrigin, 250)
+		}
+	}
+}
+
 func TestNewUUIDIsAcceptedAfterADeletionDuringAClockErrorOfTheSite(t *testing.T) {
 	// The clocks of the site have stepped from correctTime to its commit times, and return after the deletion.
 	f, correctTime := newPermitFleet(t), machinetest.StartTime.Add(-time.Hour)
