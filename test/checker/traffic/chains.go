@@ -102,7 +102,7 @@ func (s *Session) extendChain(ctx context.Context, random *rand.Rand, local *rea
 		return "", err
 	}
 	if random.IntN(30) == 0 {
-		target = newCommandEndpoint(s.chains.Executable, ChooseItem(random, local.grpcAddresses...), s.admin)
+		target = newCommandEndpoint(s.chains.Executable, local.Name, ChooseItem(random, local.grpcAddresses...), s.admin)
 	}
 	head = s.chains.choosePredecessor(random, head)
 	sent := checker.ChainAppend{

@@ -24,13 +24,15 @@ import (
 type commandStore struct {
 	executable  string
 	environment []string
+	// realm is the value of --via. If it is empty, a command fails with api.CodeInvalidArgument if a promotion changes the realm of its node.
+	realm string
 }
 
-func newCommandEndpoint(executable, address string, user login.Settings) endpoint {
+func newCommandEndpoint(executable, realm, address string, user login.Settings) endpoint {
 	environment := append(fleet.ListInheritedEnvironment(), "GOMAXPROCS=2", "GORACE=atexit_sleep_ms=0",
 		"REALMLOG_ENDPOINT="+address, "REALMLOG_CA="+user.CA, "REALMLOG_USER="+user.User, "REALMLOG_PASSWORD="+user.Password)
 	return endpoint{
-		name: "cli", store: commandStore{executable, environment}, hasRetries: true, traits: checker.Operation{HasTextError: true},
+		name: "cli", store: commandStore{executable, environment, realm}, hasRetries: true, traits: checker.Operation{HasTextError: true},
 		limitAppend: func(part api.StreamAppend) api.StreamAppend {
 			part.Events = part.Events[:1]
 			return part
@@ -44,7 +46,7 @@ func (commandStore) Close() error { return nil }
 // false. A command that is killed because ctx ends gives an error with killedCode.
 func runCommand[Value any](ctx context.Context, c commandStore, arguments []string, input []byte, killedCode api.Code, receive func(Value) bool) error {
 	var stderr strings.Builder
-	command := exec.CommandContext(ctx, c.executable, append(arguments, "--json")...)
+	command := exec.CommandContext(ctx, c.executable, append(arguments, "--json", "--via="+c.realm)...)
 	command.Env, command.Stdin, command.Stderr = c.environment, bytes.NewReader(input), &stderr
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	stdout, err := command.StdoutPipe()

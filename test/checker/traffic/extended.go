@@ -50,7 +50,7 @@ func (s *Session) connectExtendedEndpoints(local *realm, status api.Status) erro
 			{name: "http", store: newHTTPStore(member.HTTPAddress, credentials)},
 			{name: "unary", store: unary},
 			newKurrentEndpoint(local.Name, member.GRPCAddress, user),
-			newCommandEndpoint(s.extended.Executable, member.GRPCAddress, user),
+			newCommandEndpoint(s.extended.Executable, "", member.GRPCAddress, user),
 		} {
 			target.name, target.traits.IsRestricted = target.name+" "+member.Name, user != s.admin
 			local.extendedEndpoints = append(local.extendedEndpoints, target)
