@@ -73,6 +73,9 @@ func Start(t testing.TB, options Options) *Fleet {
 	inner, err := fleet.New(options)
 	require.NoError(t, err)
 	local := &Fleet{Fleet: inner, t: t}
+	// The first call schedules the removal of all temporary directories of the test. That must follow
+	// the end of the processes, because it fails if one of them creates a file meanwhile.
+	t.TempDir()
 	t.Cleanup(func() {
 		inner.Close(0)
 		CheckLogs(t, inner.Directory())
