@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/kolvana/realmlog/internal/fleet"
 	"github.com/kolvana/realmlog/internal/fleet/linkproxy"
 	"github.com/kolvana/realmlog/test/harness"
+	"github.com/kolvana/realmlog/test/hoststall"
 )
 
 func waitForUpload(t *testing.T, link *linkproxy.Link, byteCount int) {
@@ -179,6 +181,9 @@ func TestNewSitesJoinARunningHeadquartersAndSpreadOverItsNodes(t *testing.T) {
 	hq.appendEvents(20_000)
 	old.appendEvents(100_000)
 	local.WaitForMirror("hq", "site-01")
+	monitor, err := hoststall.Start(t.TempDir(), time.Now())
+	require.NoError(t, err)
+	defer func() { require.NoError(t, monitor.Stop()) }()
 	term, stopLoad := local.FetchStatus("hq-1").Term, hq.startLoad()
 	for range 2 {
 		added, err := local.AddSite(t.Context())
@@ -190,7 +195,8 @@ func TestNewSitesJoinARunningHeadquartersAndSpreadOverItsNodes(t *testing.T) {
 	}
 	stopLoad()
 	hq.requireMirrored("site-06")
-	require.Equal(t, term, local.FetchStatus("hq-1").Term)
+	isElectionExplained := func(stall hoststall.Stall) bool { return stall.End-stall.Start > 500*time.Millisecond }
+	require.True(t, local.FetchStatus("hq-1").Term == term || slices.ContainsFunc(monitor.ListStalls(), isElectionExplained), "an election without a stall of the host")
 	local.WaitForStatus("hq-1", func(status api.Status) bool {
 		counts := map[string]int{}
 		for _, link := range status.Links {
