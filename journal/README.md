@@ -188,6 +188,7 @@ Hashes from between eaad2ed and 4e80d14, and from between 95c02e4 and 4250d2a, n
 | [intermittent-process-tests](intermittent-process-tests.md) | Which tests on real processes depend on timing or on the absence of elections? |
 | [intermittent-restore-tests](intermittent-restore-tests.md) | Why did tests of forks, restores and archive repairs fail at times? |
 | [bug-ci-host-stalls](bug-ci-host-stalls.md) | Why did five fault tests fail only in CI, and where does the time of CI go? |
+| [bug-stale-build-query](bug-stale-build-query.md) | Why did a follower answer for a want from its stale log? |
 | [review](review.md) | What did a review of builds, defaults and structure find? |
 | [build-review](build-review.md) | What did following a want to its output find? |
 | [grpc-review](grpc-review.md) | Where did the servers and the client disagree with gRPC and net/http? |

@@ -30,14 +30,9 @@ func writeSiteJobDirectory(t *testing.T, version string) string {
 
 func TestHeadquartersOperatesTheBuildsOfAllSites(t *testing.T) {
 	t.Parallel()
-	local := harness.Start(t, harness.Options{Shape: harness.Shape{Sites: 2, Nodes: 1, HQNodes: 1, Workers: 1}, TLS: true, HQExports: []string{}})
+	options := harness.Options{Shape: harness.Shape{Sites: 2, Nodes: 1, HQNodes: 1, Workers: 1}, TLS: true, HQExports: []string{}}
+	local := restoreFleet{Fleet: harness.Start(t, options), t: t}
 	hq := local.NewClient("hq")
-	runAtHQ := func(arguments ...string) string {
-		t.Helper()
-		result := local.RunCommand("hq", arguments...)
-		require.Zero(t, result.ExitCode, result.Stderr)
-		return result.Stdout
-	}
 	waitForOutputs := func(expected ...string) {
 		t.Helper()
 		harness.WaitUntil(t, func(ctx context.Context) error {
@@ -53,44 +48,46 @@ func TestHeadquartersOperatesTheBuildsOfAllSites(t *testing.T) {
 	local.WaitForMirror("hq", "site-01")
 	local.WaitForMirror("hq", "site-02")
 	local.Cut("site-02")
-	runAtHQ("job", "apply", writeSiteJobDirectory(t, "first-version"))
-	runAtHQ("backfill", "create", "site-*/rollup/{1..3}", "--id", "all")
+	local.requireSuccess("hq", "job", "apply", writeSiteJobDirectory(t, "first-version"))
+	local.requireSuccess("hq", "backfill", "create", "site-*/rollup/{1..3}", "--id", "all")
 	waitForOutputs("first-version")
 	harness.WaitUntil(t, func(context.Context) error {
-		if shown := runAtHQ("operation", "show", "all", "--state", "pending"); !strings.Contains(shown, "all:1") {
+		if shown := local.requireSuccess("hq", "operation", "show", "all", "--state", "pending"); !strings.Contains(shown, "all:1") {
 			return fmt.Errorf("site-02 is not pending: %s", shown)
 		}
 		return nil
 	})
 	local.Heal("site-02")
-	require.Regexp(t, `satisfied_count +6`, runAtHQ("backfill", "wait", "all"))
-	require.Contains(t, runAtHQ("operation", "list"), "site-*/rollup/{1..3}")
+	require.Regexp(t, `satisfied_count +6`, local.requireSuccess("hq", "backfill", "wait", "all"))
+	require.Contains(t, local.requireSuccess("hq", "operation", "list"), "site-*/rollup/{1..3}")
 
-	runAtHQ("job", "apply", writeSiteJobDirectory(t, "second-version"), "--canary", "site-02")
-	runAtHQ("job", "rebuild", "rollup")
+	local.requireSuccess("hq", "job", "apply", writeSiteJobDirectory(t, "second-version"), "--canary", "site-02")
+	local.requireSuccess("hq", "job", "rebuild", "rollup")
 	waitForOutputs("first-version", "second-version")
 	local.WaitForMirror("site-01", "hq")
 	published, err := local.NewClient("site-01").GetJob(t.Context(), api.JobRequest{Name: "hq/rollup"})
 	require.NoError(t, err)
 	require.Nil(t, published.Canary, "site-01 has received the canary of site-02")
-	runAtHQ("job", "rollback", "rollup")
+	local.requireSuccess("hq", "job", "rollback", "rollup")
 	waitForOutputs("first-version", "first-version")
-	runAtHQ("taint", "create", "site-*/rollup/1", "--wait")
-	runAtHQ("want", "create", "site-*/rollup/1", "--wait")
+	local.requireSuccess("hq", "taint", "create", "site-*/rollup/1", "--wait")
+	local.requireSuccess("hq", "want", "create", "site-*/rollup/1", "--wait")
 
-	runAtHQ("want", "create", "site-01/rollup/slow", "--id", "slow")
+	local.requireSuccess("hq", "want", "create", "site-01/rollup/slow", "--id", "slow")
 	// A run that loses its lease is replaced, so each attempt cancels the current one.
 	harness.WaitUntil(t, func(ctx context.Context) error {
 		want, err := hq.GetWant(ctx, api.GetRequest{ID: "slow"})
 		if err != nil || want.State == api.WantCanceled {
 			return err
 		}
+		var result harness.CommandResult
 		if want.RunID != "" {
-			runAtHQ("run", "cancel", want.RunID)
+			// The want can name a run that the mirror does not have yet.
+			result = local.RunCommand("hq", "run", "cancel", want.RunID)
 		}
-		return fmt.Errorf("want slow is %s", want.State)
+		return fmt.Errorf("want slow is %s, after the cancel %+v", want.State, result)
 	})
-	runAtHQ("worker", "drain", "site-01/site-01-worker-1")
+	local.requireSuccess("hq", "worker", "drain", "site-01/site-01-worker-1")
 	site := local.NewClient("site-01")
 	harness.WaitUntil(t, func(ctx context.Context) error {
 		list, err := site.ListWorkers(ctx, api.BuildListRequest{State: string(api.WorkerDrained)})

@@ -59,7 +59,7 @@ func (f sourceFleet) appendReadings(site, day string, count int) {
 // requireTotal checks the output that satisfies a new want.
 func (f sourceFleet) requireTotal(day string, expected int) {
 	f.t.Helper()
-	f.requireSuccess("hq", "want", "create", "hq/total/"+day, "--wait", "--timeout", "60s")
+	f.requireSuccess("hq", "want", "create", "hq/total/"+day, "--wait")
 	require.Equal(f.t, fmt.Sprintln(expected), f.requireSuccess("hq", "partition", "cat", "hq/total/"+day))
 }
 
@@ -139,7 +139,7 @@ func TestAggregateOfRestoredHeadquartersGetsTheEventsThatItsBackupLacks(t *testi
 			local.replaceAllDisks("hq")
 			local.requireSuccess("hq", "restore", path, "--yes", "--ignore-copies", "*")
 			local.Restart("hq-worker-1")
-			local.requireSuccess("hq", "want", "create", "hq/total/2022-02-02", "--wait", "--timeout", "60s")
+			local.requireSuccess("hq", "want", "create", "hq/total/2022-02-02", "--wait")
 			local.Heal("site-01", "site-02")
 			local.waitForTotal("2022-02-01", 6)
 			local.waitForTotal("2022-02-02", 4)
@@ -203,7 +203,7 @@ func TestJobsOfTheReleaseStayCurrentAndGainNewKeysRealmByRealm(t *testing.T) {
 	hq.applyJobs(plain, shifts)
 	buildPartitions := func() (runIDs []string) {
 		for _, name := range []string{"site-01/plain", "site-01/shifts/2022-02-02T06"} {
-			local.requireSuccess("hq", "want", "create", name, "--wait", "--timeout", "60s")
+			local.requireSuccess("hq", "want", "create", name, "--wait")
 			built := callBuilds(t, site.GetPartition, api.PartitionRequest{Partition: name})
 			require.Equal(t, api.PartitionBuilt, built.State, built.Message)
 			runIDs = append(runIDs, built.RunID)

@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -49,6 +51,14 @@ func TestAnswerOfAnOwnerOnTheReleaseConfirmsNoLateEventInItsHiddenLineage(t *tes
 	require.True(t, callBuilds(t, site.GetWant, api.GetRequest{ID: "release"}).Unconfirmed)
 
 	upgradeRealm("hq")
-	site.requireBuiltOutput("upgraded", "site-01/forecast/20270101", "late")
-	require.False(t, callBuilds(t, site.GetWant, api.GetRequest{ID: "upgraded"}).Unconfirmed)
+	// On a slow host, an owner can take longer than a want waits for its confirmation.
+	harness.WaitUntil(t, func(context.Context) error {
+		created := callBuilds(t, site.CreateWant, api.CreateWantRequest{ID: api.NewID(), Partition: "site-01/forecast/20270101"})
+		site.awaitWant(created.ID, api.WantSatisfied)
+		if callBuilds(t, site.GetWant, api.GetRequest{ID: created.ID}).Unconfirmed {
+			return errors.New("the want is unconfirmed")
+		}
+		return nil
+	})
+	require.Equal(t, "late", string(callBuilds(t, site.GetOutput, api.PartitionRequest{Partition: "site-01/forecast/20270101"}).Data))
 }

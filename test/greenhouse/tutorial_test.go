@@ -32,7 +32,7 @@ var (
 	clientPattern       = regexp.MustCompile(`\b(mosquitto_pub|kcat)\b`)
 	consoleBlockPattern = regexp.MustCompile("(?s)```console(\n.*?)\n```")
 	// queryPattern matches the read-only commands, which are repeated until asynchronous work has reached the documented state.
-	queryPattern = regexp.MustCompile(`^realmlog (read|status|\w+ (list|why|cat)) `)
+	queryPattern = regexp.MustCompile(`^(realmlog (read|status|\w+ (list|why|cat))|kcat) `)
 )
 
 // tutorialStep is a command and lines of its output, in order. In a line, "..." matches any text.

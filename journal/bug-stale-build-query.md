@@ -1,0 +1,26 @@
+# A follower answered a query for a want from its stale log
+
+## Problem
+
+`TestBuildQueriesAgreeWithTheLogUnderFaults` failed once in CI. During a partial partition, one node answered twice with the state
+of a want from before a visible event. Both calls took just over a second.
+
+## Cause
+
+A query makes one linearizable read per realm, and stale reads after it. It counted the realm as confirmed when that read *started*.
+The release returned the error of that read, so this did no harm. Fleet operations added a lookup before it, which ignored errors.
+After a failed read barrier the second read was stale. The queries and cancels of wants, backfills and taints were all affected.
+
+**Invariant:** a realm is confirmed only by a read that has passed the barrier. `query.completeRead` enforces it, whatever callers do with errors.
+The lookup also returns a transient error, or an existing operation would be `not_found`.
+`TestQueriesDoNotReadStaleStateAfterAFailedReadBarrier` sends 20 kinds of requests to a lagging follower whose first barriers fail.
+
+## Found by reading
+
+| Finding | Change |
+| --- | --- |
+| A query read the open taints before the partition. If the taint ended and the rebuild finished in between, the new instance was `tainted`. | The taints are read again if the partition's record is more recent. |
+| The checker took a site's partition, as shown at headquarters, for the position of the mirror. An early result would have made the next correct read a violation. | Such answers bind only later ones of their kind. No run has shown this. |
+| A process test required the first want after an upgrade to be confirmed, which needs answers within 5 s. | It waits for a confirmed want, and requires the new output then. |
+
+Not changed: the `ended_at` of an operation can differ between nodes by the time of one import, because a node keeps the end that it saw first.
