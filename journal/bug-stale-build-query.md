@@ -24,3 +24,11 @@ The lookup also returns a transient error, or an existing operation would be `no
 | A process test required the first want after an upgrade to be confirmed, which needs answers within 5 s. | It waits for a confirmed want, and requires the new output then. |
 
 Not changed: the `ended_at` of an operation can differ between nodes by the time of one import, because a node keeps the end that it saw first.
+
+## One seed of the build simulation gave two traces
+
+`TestOneSeedGivesOneTrace` failed in 15 of 450 repetitions of seed 2. The start of a run woke the scheduler, and the same action then
+cut the link for a moment, to read the inputs without the uplink. A poll in that moment saw the link as down. Any action that continued after a commit had that race.
+Readers are now woken only while the simulation waits, and 286 of 286 repetitions passed. No check, seed or workload has changed.
+
+**Wrong guess:** the polls had different times. They were equal in every failed pair.

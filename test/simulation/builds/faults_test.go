@@ -3,7 +3,6 @@ package builds
 import (
 	"maps"
 	"slices"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -111,7 +110,7 @@ func (r *realm) deleteEvents() {
 		}
 		writer := machinetest.NewFloorWriter(stateMachine, func(command []byte) ([]api.AppendResult, error) {
 			answer := r.commitCommand(command, nil)
-			synctest.Wait()
+			r.runOrchestrators()
 			return answer.results, answer.err
 		})
 		writer.MemoryBytes = 1 << 20
@@ -177,7 +176,7 @@ func (r *realm) restoreBackup(taken backup) {
 	replaced := r.takeGlobalSnapshot()
 	r.replacedHistories = append(r.replacedHistories, replaced)
 	r.stopAllNodes()
-	synctest.Wait()
+	r.runOrchestrators()
 	_ = r.store.machine.Close()
 	r.openStore()
 	manifest, err := backuptest.StageBackup(r.store.machine, taken.file, r.realmID, "")

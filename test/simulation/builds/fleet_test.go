@@ -54,6 +54,8 @@ type fleet struct {
 	hasFaults, hasHadCut, hasHadClockError            bool
 	slowCommitProbability, partialDeliveryProbability float64
 	calls                                             []*clientCall
+	// pendingWakeups are broadcast by runOrchestrators.
+	pendingWakeups []*notify.Broadcaster
 
 	// replacedIDs is described at replaceRandomIDs.
 	replacedIDs map[string]string
@@ -126,13 +128,24 @@ func (f *fleet) drawTopology() {
 // after schedules action, which runs while every goroutine of the orchestrators is blocked.
 func (f *fleet) after(delay time.Duration, action func()) {
 	f.After(delay, func() {
+		f.runOrchestrators()
 		time.Sleep(f.Now() - time.Since(f.startedAt))
-		synctest.Wait()
+		f.runOrchestrators()
 		f.collectWork()
 		action()
-		synctest.Wait()
+		f.runOrchestrators()
 		f.collectWork()
 	})
+}
+
+// runOrchestrators wakes the reads that wait for a change, and returns once every goroutine is blocked.
+// A wake-up at the change itself would let an orchestrator race with the rest of the action.
+func (f *fleet) runOrchestrators() {
+	for _, changed := range f.pendingWakeups {
+		changed.Broadcast()
+	}
+	f.pendingWakeups = nil
+	synctest.Wait()
 }
 
 // repeat is after at random intervals, until stop is called.

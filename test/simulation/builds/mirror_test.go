@@ -211,7 +211,7 @@ func (m *mirror) publishPosition() {
 	m.advances = append(m.advances, mirrorAdvance{r.Now(), m.readPosition()})
 	m.updateFilteredFlag()
 	r.logf("%s: has %s up to %d", r.name, m.origin.name, m.readPosition())
-	r.store.mirrorChanged.Broadcast()
+	r.pendingWakeups = append(r.pendingWakeups, &r.store.mirrorChanged)
 }
 
 func (m *mirror) updateFilteredFlag() {

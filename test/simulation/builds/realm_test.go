@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -140,7 +139,7 @@ func (r *realm) commitCommand(command []byte, planned snapshot) (answer appendAn
 		r.observeEvent(event, planned)
 	}
 	if len(events) > 0 {
-		r.store.ownLogChanged.Broadcast()
+		r.pendingWakeups = append(r.pendingWakeups, &r.store.ownLogChanged)
 	}
 	return answer
 }
@@ -185,7 +184,7 @@ func (r *realm) decideProposal(proposed *proposal, planned snapshot) appendAnswe
 	if !isDisturbed || r.DrawBool(0.7) {
 		answer = r.commitCommand(machine.EncodeAppend(proposed.appends), planned)
 		// The fold would otherwise race with the caller.
-		synctest.Wait()
+		r.runOrchestrators()
 	}
 	if isDisturbed {
 		r.logf("%s: an append has an unknown outcome", r.name)
@@ -238,7 +237,7 @@ func (r *realm) failOver() {
 		r.after(r.DrawDuration(time.Second), r.stopNode)
 	} else {
 		r.stopNode()
-		synctest.Wait()
+		r.runOrchestrators()
 	}
 	r.startNode()
 }

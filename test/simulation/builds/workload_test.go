@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -27,6 +26,7 @@ type clientCall struct {
 func startCall[Request, Answer any](r *realm, method func(context.Context, Request) (Answer, error), request Request, handleAnswer func(Answer, error)) {
 	call, ctx := &clientCall{}, context.WithValue(r.nodeContext, clientKey{}, true)
 	r.calls = append(r.calls, call)
+	r.runOrchestrators()
 	r.goroutines.Go(func() {
 		answer, err := method(ctx, request)
 		call.handleAnswer = func() {
@@ -39,7 +39,7 @@ func startCall[Request, Answer any](r *realm, method func(context.Context, Reque
 		}
 		call.isDone.Store(true)
 	})
-	synctest.Wait()
+	r.runOrchestrators()
 }
 
 func (f *fleet) collectAnswers() {
