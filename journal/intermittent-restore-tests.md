@@ -1,6 +1,6 @@
 # Intermittent failures in the tests of restores and the archive
 
-All four causes were in the tests. None was a wrong answer.
+All causes were in the tests. None was a wrong answer.
 
 ## A listing lacked a stream after a fork
 
@@ -32,6 +32,9 @@ The tests ran without the race detector at a load average of 80 to 220. Every 2 
 | `TestRandomOperations` waited for a forked mirror | A site that was cut off during a restore of headquarters had later checkpoint events. | Such forks are resolved. |
 
 The operation `new-archive` also always failed, because it did not declare the archive as new.
+
+The test of an upgraded site read its first local position while the release could still have a second deletion in progress.
+It never failed, but under the race detector the logs used 30.9 MiB at that point in one run, above the threshold of 28 MiB. It now waits until no deletion is due.
 
 ## Open
 

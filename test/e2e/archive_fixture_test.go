@@ -84,20 +84,24 @@ func (f archiveFleet) waitUntilArchived() {
 	})
 }
 
+// measureDirectory ignores a file that is deleted meanwhile.
+func measureDirectory(directory string) (byteCount int64, _ error) {
+	paths, err := harness.ListFiles(directory)
+	for _, path := range paths {
+		if info, err := os.Stat(filepath.Join(directory, path)); err == nil {
+			byteCount += info.Size()
+		}
+	}
+	return byteCount, err
+}
+
 // waitUntilWithinBudget measures the files of each running node of headquarters itself.
 func (f archiveFleet) waitUntilWithinBudget() {
 	f.t.Helper()
 	f.waitUntilArchived()
 	harness.WaitUntil(f.t, func(context.Context) error {
 		for _, member := range f.Realm("hq").Nodes {
-			directory := filepath.Join(member.DataDirectory, "store")
-			paths, err := harness.ListFiles(directory)
-			var byteCount int64
-			for _, path := range paths {
-				if info, err := os.Stat(filepath.Join(directory, path)); err == nil {
-					byteCount += info.Size()
-				}
-			}
+			byteCount, err := measureDirectory(filepath.Join(member.DataDirectory, "store"))
 			if member.IsActive() && (err != nil || byteCount == 0 || byteCount > store.MinRetentionBytes) {
 				return fmt.Errorf("node %s stores %d bytes: %+v: %w", member.Name, byteCount, f.FetchStatus(member.Name).Storage, err)
 			}

@@ -45,7 +45,7 @@ func TestRepairRefillsALostArchiveFromTheSiteAndCommitsTheRestAsGaps(t *testing.
 		return status.Storage.ArchiveError == "" && len(status.Storage.Gaps) > 0
 	}).Storage.Gaps
 	require.Len(t, gaps, 1)
-	reader := newSingleAttemptClient(t, local.Fleet, leader)
+	reader := local.NewNodeClient(leader)
 	_, err = reader.ReadEvents(t.Context(), api.ReadEventsRequest{Realm: placedSite})
 	require.Equal(t, api.CodeEventsLost, api.CodeOf(err), err)
 	gaps[0].ResumeAfter = api.Cursor(gaps[0].Last)

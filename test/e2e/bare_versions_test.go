@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"os"
@@ -41,7 +42,7 @@ func (f restoreFleet) listBareVersionUses(version api.Version) map[string]func(i
 		uses["Go at "+realm] = func(isRefused bool) {
 			for _, use := range []func(api.Store) error{
 				func(store api.Store) error {
-					_, err := store.Append(ctx, api.StreamAppend{Stream: forkedStream, ExpectedVersion: version})
+					_, err := forwardUntilAnswered(ctx, store, api.StreamAppend{Stream: forkedStream, ExpectedVersion: version})
 					return err
 				},
 				func(store api.Store) error {
@@ -66,12 +67,18 @@ func (f restoreFleet) listBareVersionUses(version api.Version) map[string]func(i
 		}
 		uses["KurrentDB at "+realm] = func(isRefused bool) {
 			options := kurrentdb.ReadStreamOptions{From: kurrentdb.Revision(uint64(version)), Direction: kurrentdb.Backwards}
-			events, err := f.connectKurrentDB(realm+"-1").ReadStream(ctx, "@"+forkedStream, options, 1)
-			if err == nil {
-				defer events.Close()
-				_, err = events.Recv()
-			}
-			requireOutcome(isRefused, err)
+			harness.WaitUntil(t, func(ctx context.Context) error {
+				events, err := f.connectKurrentDB(realm+"-1").ReadStream(ctx, "@"+forkedStream, options, 1)
+				if err == nil {
+					defer events.Close()
+					_, err = events.Recv()
+				}
+				if err != nil && unavailablePattern.MatchString(err.Error()) {
+					return err
+				}
+				requireOutcome(isRefused, err)
+				return nil
+			})
 		}
 	}
 	return uses

@@ -50,7 +50,7 @@ func (f exportFleet) restartWithExports(rules api.PrefixRules, nodeNames ...stri
 // appendIDs appends through a node of realm, and returns the position of the last event.
 func (f exportFleet) appendIDs(realm, stream string, ids ...string) api.Position {
 	f.t.Helper()
-	results, err := appendUntilAnswered(f.t.Context(), f.NewClient(realm), newAppendOfIDs(stream, api.AnyVersion, ids...))
+	results, err := forwardUntilAnswered(f.t.Context(), f.NewClient(realm), newAppendOfIDs(stream, api.AnyVersion, ids...))
 	require.NoError(f.t, err)
 	return results[0].Position
 }

@@ -136,7 +136,7 @@ func TestClientReadsItsForwardedAppendsInTheFilteredCopyOfARestoredSite(t *testi
 	local.requireExported("site-01", stream)
 	store := local.NewClient("site-01")
 	for range 20 {
-		results, err := appendUntilAnswered(t.Context(), store, newAppendOfIDs(stream, api.AnyVersion, api.NewID()))
+		results, err := forwardUntilAnswered(t.Context(), store, newAppendOfIDs(stream, api.AnyVersion, api.NewID()))
 		require.NoError(t, err)
 		require.Equal(t, results[0].LastVersion, requireAnswer(t, store.ReadStream, api.ReadStreamRequest{Stream: stream}).LastVersion)
 	}

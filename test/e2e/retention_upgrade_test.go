@@ -1,6 +1,9 @@
 package e2e
 
 import (
+	"context"
+	"fmt"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -9,8 +12,27 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/node"
 	"github.com/kolvana/realmlog/internal/store"
+	"github.com/kolvana/realmlog/internal/store/machine"
 	"github.com/kolvana/realmlog/test/harness"
 )
+
+// waitUntilNoDeletionIsDue waits until the logs of a node use at most 7/8 of the budget, so that none is in progress either.
+func (f archiveFleet) waitUntilNoDeletionIsDue(nodeName string) {
+	harness.WaitUntil(f.t, func(context.Context) error {
+		var usedBytes int64
+		for _, name := range []string{machine.OwnDirectory, machine.MergeDirectory, machine.MirrorsDirectory} {
+			byteCount, err := measureDirectory(filepath.Join(f.Node(nodeName).DataDirectory, "store", name))
+			if err != nil {
+				return err
+			}
+			usedBytes += byteCount
+		}
+		if usedBytes > store.MinRetentionBytes*7/8 {
+			return fmt.Errorf("the logs of node %s use %d bytes", nodeName, usedBytes)
+		}
+		return nil
+	})
+}
 
 func TestSiteDeletesNothingWhileItOrHeadquartersRunsTheRelease(t *testing.T) {
 	t.Parallel()
@@ -21,6 +43,7 @@ func TestSiteDeletesNothingWhileItOrHeadquartersRunsTheRelease(t *testing.T) {
 			options.ConfigureNode = func(config *node.Config) { config.Retention.MaxBytes = store.MinRetentionBytes }
 			local := archiveFleet{restoreFleet: restoreFleet{t: t, Fleet: harness.Start(t, options)}, url: options.ArchiveURL}
 			writer := local.deleteCurrentEvents(placedSite)
+			local.waitUntilNoDeletionIsDue(siteNode)
 			// The site of the release asks only about events up to the mark that it remembers.
 			local.waitUntilArchived()
 			local.ReplaceBinary(harness.BuildBinary(t), order[0])

@@ -59,8 +59,7 @@ func TestTokenPassesNoUnverifiedEventWithoutALink(t *testing.T) {
 	require.Equal(t, api.CodeUnavailable, api.CodeOf(err), "%v", err)
 
 	request.Realm = ""
-	page, err := store.ReadEvents(t.Context(), request)
-	require.NoError(t, err)
+	page := requireAnswer(t, store.ReadEvents, request)
 	require.Equal(t, []string{"site-01"}, page.UnverifiedOrigins)
 	require.Contains(t, string(local.callHTTP(http.StatusOK, http.MethodGet, "hq-1", "/v1/events?token="+string(page.Token), "", nil)), `"unverified_origins":["site-01"]`)
 
@@ -71,7 +70,7 @@ func TestTokenPassesNoUnverifiedEventWithoutALink(t *testing.T) {
 		for offset := range 1000 {
 			part.Events = append(part.Events, api.NewEvent{ID: fmt.Sprint(index, "-", offset), Type: "Noted"})
 		}
-		_, err := writer.Append(t.Context(), part)
+		_, err := appendUntilAnswered(t.Context(), writer, part)
 		require.NoError(t, err)
 	}
 	for page, err := range api.ReplayPages(t.Context(), writer, request) {
