@@ -51,7 +51,7 @@ So the checkpoint keeps the highest number of each scheduler's runs and wants, a
 | Files are deleted before the floor is in a Raft checkpoint | 0: the node heals from its peers. `TestNodesThatDeleteAtDifferentMomentsAgreeAndStoreNoDuplicate` catches it |
 | A partition keeps only its first and last record | 0. The simulation does not show that the records between them are needed |
 
-The last two are not among the patches.
+The last two are not among the patches. At 4250d2a, 8 of 8 seeds still catch each of the first three. The fourth needs more seeds: 0 of 8 and 6 of 40 catch it.
 
 ## Measurements
 
