@@ -34,9 +34,9 @@ var Timeout = 2 * time.Minute
 // clientRetryTimeout is the RetryTimeout of NewClient and NewNodeClient. 0 selects the client's default.
 var clientRetryTimeout time.Duration
 
-// ExtendTimeouts doubles Timeout, and lets the clients of NewClient and NewNodeClient retry for a minute, so that
+// ExtendTimeouts triples Timeout, and lets the clients of NewClient and NewNodeClient retry for a minute, so that
 // they outlast stalls of the host. It is for the TestMain of a package that checks no response times.
-func ExtendTimeouts() { Timeout, clientRetryTimeout = 2*Timeout, time.Minute }
+func ExtendTimeouts() { Timeout, clientRetryTimeout = 3*Timeout, time.Minute }
 
 // raceEnvironment removes the second that a race-enabled process waits before it exits, and
 // keeps it from remapping its shadow memory for each large allocation, like GORACE in the Makefile.
