@@ -89,7 +89,7 @@ func TestRealmIsRestoredAfterItsDisksWereEmptiedWhileSomeNodesRan(t *testing.T) 
 				require.True(t, scenario.mayStillLead)
 				waitUntil(t, "the restore is refused", func() bool {
 					realm.restartAbandonedNodes()
-					_, err := survivors[0].tryRestore(data)
+					_, err := survivors[0].restoreBackup(data)
 					return !assert.Error(t, err) || api.CodeOf(err) == api.CodeFailedPrecondition
 				})
 				realm.replaceDisks(realm.nodes, func() {})

@@ -2,12 +2,14 @@ package store
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/transport"
 )
@@ -31,20 +33,27 @@ func interceptProbes(beforeDial func(context.Context) error) func(*Config) {
 	return func(config *Config) { config.Network = probeInterceptor{config.Network, beforeDial} }
 }
 
-func (n *testNode) requireAgreeingPeers(ctx context.Context, expected ...string) {
+func (n *testNode) requireAgreeingPeers(ctx context.Context, logCount int, expected ...string) (attemptCount int) {
 	t := n.realm.t
-	report, err := n.Verify(ctx)
-	require.NoError(t, err)
-	require.Len(t, report.Logs, 2)
+	var report api.VerifyReport
+	n.realm.retryIfStalled(func() bool {
+		var err error
+		report, err = n.Verify(ctx)
+		require.NoError(t, err)
+		attemptCount++
+		return !slices.ContainsFunc(report.Logs, func(log api.LogReport) bool { return len(log.AgreeingPeers) < len(expected) })
+	})
+	require.Len(t, report.Logs, logCount)
 	for _, log := range report.Logs {
 		require.Equal(t, expected, log.AgreeingPeers, log.Name)
 	}
+	return attemptCount
 }
 
 func TestInitAndVerifyWaitForASlowMember(t *testing.T) {
 	t.Parallel()
 	realm := startRealm(t, interceptProbes(func(ctx context.Context) error { return notify.Sleep(ctx, failoverTimeout+time.Millisecond) }))
-	realm.nodes[0].requireAgreeingPeers(t.Context(), "hq-2", "hq-3", "hq-4", "hq-5")
+	realm.nodes[0].requireAgreeingPeers(t.Context(), 2, "hq-2", "hq-3", "hq-4", "hq-5")
 }
 
 func TestVerifyDoesNotProbeAPeerAgainAfterATimeout(t *testing.T) {
@@ -59,6 +68,6 @@ func TestVerifyDoesNotProbeAPeerAgainAfterATimeout(t *testing.T) {
 		timeoutCount.Add(1)
 		return context.DeadlineExceeded
 	}))
-	realm.nodes[0].requireAgreeingPeers(context.WithValue(t.Context(), verifyKey{}, true), "hq-2", "hq-4", "hq-5")
-	require.EqualValues(t, 1, timeoutCount.Load())
+	attemptCount := realm.nodes[0].requireAgreeingPeers(context.WithValue(t.Context(), verifyKey{}, true), 2, "hq-2", "hq-4", "hq-5")
+	require.EqualValues(t, attemptCount, timeoutCount.Load())
 }

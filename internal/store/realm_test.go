@@ -241,6 +241,17 @@ func (r *testRealm) waitUntilEqual() {
 	})
 }
 
+// retryIfStalled repeats an attempt that fails after comparisonTimeout or longer, because a probe may then have timed out.
+// The caller asserts the result of the last one.
+func (r *testRealm) retryIfStalled(attempt func() (hasSucceeded bool)) {
+	for deadline := time.Now().Add(testTimeout); time.Now().Before(deadline); {
+		r.waitUntilEqual()
+		if start := time.Now(); attempt() || time.Since(start) < comparisonTimeout {
+			return
+		}
+	}
+}
+
 func (r *testRealm) waitForLeader() (leader *testNode) {
 	waitUntil(r.t, "a node leads", func() bool {
 		for _, node := range r.nodes {

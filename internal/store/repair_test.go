@@ -78,19 +78,18 @@ func TestReadsAndAppendsRepairTheBlocksThatTheyNeed(t *testing.T) {
 func TestVerifyRepairsAndComparesEveryLog(t *testing.T) {
 	t.Parallel()
 	realm, _ := startDamagedRealm(t, time.Hour)
-	realm.waitUntilEqual()
-	var report api.VerifyReport
 	for _, node := range realm.nodes {
-		var err error
-		report, err = node.Verify(t.Context())
-		require.NoError(t, err)
+		var report api.VerifyReport
+		realm.retryIfStalled(func() bool {
+			var err error
+			report, err = node.Verify(t.Context())
+			require.NoError(t, err)
+			return len(report.Problems) == 0
+		})
 		require.Empty(t, report.Problems)
 		require.EqualValues(t, 2, node.RepairedRanges())
 	}
-	require.Len(t, report.Logs, 3)
-	for _, log := range report.Logs {
-		require.Equal(t, []string{"hq-1", "hq-2", "hq-3", "hq-4"}, log.AgreeingPeers)
-	}
+	realm.nodes[4].requireAgreeingPeers(t.Context(), 3, "hq-1", "hq-2", "hq-3", "hq-4")
 }
 
 func TestNodeThatDivergesFromTheMajorityStopsAndIsRebuilt(t *testing.T) {
@@ -111,19 +110,30 @@ func TestNodeThatDivergesFromTheMajorityStopsAndIsRebuilt(t *testing.T) {
 	require.NoError(t, faulty.OwnLog().Append([]api.Event{altered}))
 
 	for _, node := range []*testNode{intact, faulty} {
-		report, err := node.Verify(t.Context())
-		require.NoError(t, err)
-		require.Contains(t, report.Problems[0], "other chain hashes")
 		logs, err := node.machine.View().OpenLogs()
 		require.NoError(t, err)
-		require.Equal(t, node == faulty, node.checkDivergence(t.Context(), logs[0]) != nil)
+		var report api.VerifyReport
+		var isDiverged bool
+		realm.retryIfStalled(func() bool {
+			report, err = node.Verify(t.Context())
+			require.NoError(t, err)
+			isDiverged = node.checkDivergence(t.Context(), logs[0]) != nil
+			return len(report.Problems) > 0 && (isDiverged || node != faulty)
+		})
+		require.NotEmpty(t, report.Problems)
+		require.Contains(t, report.Problems[0], "other chain hashes")
+		require.Equal(t, node == faulty, isDiverged)
 	}
 
 	// Behind a checkpoint, the altered event survives a restart. No periodic comparison runs.
 	intact.appendBatches("later", 40)
 	realm.waitUntilEqual()
 	expected = intact.replay(api.ReadEventsRequest{})
-	faulty.restart(func() {})
+	realm.retryIfStalled(func() bool {
+		faulty.restart(func() {})
+		waitUntil(t, "the node stops or is confirmed", func() bool { return faulty.lifetime.Err() != nil || faulty.consensus.Status().Confirmed })
+		return faulty.lifetime.Err() != nil
+	})
 	faulty.requireDiverged()
 	require.False(t, faulty.consensus.Status().Confirmed)
 	faulty.start()

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"context"
 	"io"
 	"strings"
@@ -60,10 +59,10 @@ func TestRestoreIsRefusedWhileAnAbandonedOneMayCommit(t *testing.T) {
 		}
 		return nil
 	})
-	_, err := target.Restore(ctx, api.RestoreRequest{}, bytes.NewReader(data), findNoCopies)
+	_, err := target.restoreWithRetries(ctx, api.RestoreRequest{}, data, findNoCopies)
 	require.Equal(t, api.CodeOutcomeUnknown, api.CodeOf(err))
 	for _, node := range realm.nodes {
-		_, err = node.tryRestore(data)
+		_, err = node.restoreBackup(data)
 		require.ErrorContains(t, err, "already running an init or a restore", node.name)
 	}
 	release()
@@ -85,7 +84,10 @@ func TestRestoreIsRefusedWhileAnotherNodeStagesABackup(t *testing.T) {
 	require.NoError(t, err)
 	waitUntil(t, "the backup is being staged", realm.nodes[0].isStaged)
 
-	_, err = realm.nodes[1].CheckRestoreTarget(t.Context())
+	err = retryUntilMembersAnswer(t, func() error {
+		_, err := realm.nodes[1].CheckRestoreTarget(t.Context())
+		return err
+	})
 	require.NoError(t, writer.Close())
 	awaitRestore()
 	require.ErrorContains(t, err, "node hq-1 is already running an init or a restore")

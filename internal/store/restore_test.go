@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,17 +27,25 @@ func (n *testNode) takeBackup(request api.BackupRequest) []byte {
 	return output.Bytes()
 }
 
-func (n *testNode) tryRestore(data []byte) (api.Incarnation, error) {
-	return n.Restore(n.realm.t.Context(), api.RestoreRequest{}, bytes.NewReader(data), findNoCopies)
+func (n *testNode) restoreBackup(data []byte) (api.Incarnation, error) {
+	return n.restoreWithRetries(n.realm.t.Context(), api.RestoreRequest{}, data, findNoCopies)
 }
 
-// restoreBackup repeats a restore that is refused because a member has not answered in time.
-func (n *testNode) restoreBackup(data []byte) (incarnation api.Incarnation, err error) {
-	waitUntil(n.realm.t, "every member answers the restore", func() bool {
-		incarnation, err = n.tryRestore(data)
-		return !api.IsTransient(err)
+func (n *testNode) restoreWithRetries(ctx context.Context, request api.RestoreRequest, data []byte, search CopySearchFunc) (incarnation api.Incarnation, _ error) {
+	err := retryUntilMembersAnswer(n.realm.t, func() (err error) {
+		incarnation, err = n.Restore(ctx, request, bytes.NewReader(data), search)
+		return err
 	})
 	return incarnation, err
+}
+
+// retryUntilMembersAnswer repeats call while it is refused because a member has not answered in time. Tests expect other refusals with the same code.
+func retryUntilMembersAnswer(t *testing.T, call func() error) (err error) {
+	waitUntil(t, "every member answers", func() bool {
+		err = call()
+		return !api.IsTransient(err) || !strings.Contains(err.Error(), "not answer")
+	})
+	return err
 }
 
 func findNoCopies(context.Context, CopySearch) ([]api.LogCopy, error) { return nil, nil }
@@ -81,18 +90,18 @@ func TestRestoreRefusesBadBackupsAndResumesAfterInterruption(t *testing.T) {
 	target := startEmptyRealm(t, nil).nodes[0]
 	_, err := target.restoreBackup(source.takeBackup(api.BackupRequest{Realm: "site"}))
 	require.ErrorContains(t, err, `the backup is of realm "site"`)
-	_, err = target.tryRestore(source.takeBackup(api.BackupRequest{Realm: "hq", After: 1024}))
+	_, err = target.restoreBackup(source.takeBackup(api.BackupRequest{Realm: "hq", After: 1024}))
 	require.ErrorContains(t, err, "has not staged")
 	for _, invalid := range [][]byte{nil, []byte("{}"), flipped, data[:len(data)/2]} {
 		_, err := target.restoreBackup(invalid)
 		require.Equal(t, api.CodeInvalidArgument, api.CodeOf(err), err)
 	}
 	target.restart(func() {})
-	state, err := target.CheckRestoreTarget(t.Context())
+	state, err := retryCall(t, target.CheckRestoreTarget)
 	require.NoError(t, err)
 	remainder := source.takeBackup(api.BackupRequest{Realm: "hq", After: state.StagedPosition})
 	require.Less(t, len(remainder), len(data)*3/4)
-	_, err = target.Restore(t.Context(), api.RestoreRequest{IncarnationID: "absent"}, bytes.NewReader(remainder), findNoCopies)
+	_, err = target.restoreWithRetries(t.Context(), api.RestoreRequest{IncarnationID: "absent"}, remainder, findNoCopies)
 	require.Equal(t, api.CodeFailedPrecondition, api.CodeOf(err))
 	_, err = target.restoreBackup(remainder)
 	require.NoError(t, err)
@@ -198,7 +207,8 @@ func TestEventsSurviveTheLossOfAllRaftState(t *testing.T) {
 	for _, node := range realm.nodes {
 		node.start()
 	}
-	require.ErrorContains(t, realm.nodes[4].Init(t.Context()), "node hq-1 holds 701 of its events")
+	err = retryUntilMembersAnswer(t, func() error { return realm.nodes[4].Init(t.Context()) })
+	require.ErrorContains(t, err, "node hq-1 holds 701 of its events")
 
 	target := startEmptyRealm(t, nil).nodes[0]
 	incarnation, err := target.restoreBackup(survivor.takeBackup(api.BackupRequest{Realm: "hq", Stale: true}))

@@ -94,7 +94,7 @@ func TestRestoreKeepsUncommittedEventsUnlessACopyContradictsThem(t *testing.T) {
 	other.ID = "other"
 
 	target := startEmptyRealm(t, nil).nodes[0]
-	incarnation, err := target.Restore(t.Context(), api.RestoreRequest{}, bytes.NewReader(data), func(context.Context, CopySearch) ([]api.LogCopy, error) {
+	incarnation, err := target.restoreWithRetries(t.Context(), api.RestoreRequest{}, data, func(context.Context, CopySearch) ([]api.LogCopy, error) {
 		return nil, target.OwnLog().Append([]api.Event{other})
 	})
 	require.NoError(t, err)
