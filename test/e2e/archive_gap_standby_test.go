@@ -47,12 +47,15 @@ func TestKnownIssueNewStandbyCopiesTheLogOfHeadquartersAfterAGap(t *testing.T) {
 	knownissue.ExpectFailure(t, hasCopy, "a whole copy cannot have a gap")
 
 	// The remedy is the earlier segments. The new archive stays, because hq may have deleted events that only it has.
-	paths, err := fs.Glob(os.DirFS(earlierArchive), "hq/*/segments/*/*")
+	paths, err := fs.Glob(os.DirFS(earlierArchive), "hq/*/segments/*/*/*")
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
 	for _, path := range paths {
 		require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(directory, path)), 0o700))
-		require.NoError(t, os.Rename(filepath.Join(earlierArchive, path), filepath.Join(directory, path)))
+		// Headquarters keeps writing to the same directories, and its objects must stay.
+		if err := os.Link(filepath.Join(earlierArchive, path), filepath.Join(directory, path)); !errors.Is(err, fs.ErrExist) {
+			require.NoError(t, err)
+		}
 	}
 	local.requireSuccess("hq", "archive", "repair", "--yes")
 	require.Empty(t, local.FetchStatus("hq-1").Storage.Gaps)
