@@ -21,3 +21,12 @@ A voter with a rolled-back disk could elect it although the only intact copy of 
 The first version of the test passed, because the third node remembered the voter's later disk version and so revealed the rollback. It must have restarted too, as every node does in a promotion.
 
 Now a continued node sets `FlagContinued` and counts like a confirmed one, so the rule is about the voters and not about the candidate.
+
+## Races in the tests
+
+Both appeared under random pauses of the processes for up to 7 s.
+
+| Failure | Cause | Fix |
+| --- | --- | --- |
+| `recover` refused: the realm has a leader | The survivor was the leader, and refilled the wiped nodes before it had missed them | Restart them only once no survivor leads |
+| The rename of a directory of the earlier archive failed | Headquarters had uploaded a segment into the same directory of the new one | Link each object |
