@@ -32,3 +32,9 @@ cut the link for a moment, to read the inputs without the uplink. A poll in that
 Readers are now woken only while the simulation waits, and 286 of 286 repetitions passed. No check, seed or workload has changed.
 
 **Wrong guess:** the polls had different times. They were equal in every failed pair.
+
+## Not fixed: no query over gRPC on a starved host
+
+With 3 or 4 processors at a load average of 130 to 280, 2 of 7 runs of that plan had no violation, but no successful `grpc:build_query`.
+The clients of single nodes connect only under load, and from an HTTP address, which takes three TLS handshakes in sequence. They kept exceeding
+the 5 s of a survey. Connecting them during the setup might prevent that; it was not tried.
