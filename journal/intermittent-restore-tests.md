@@ -29,6 +29,7 @@ The tests ran without the race detector at a load average of 80 to 220. Every 2 
 | --- | --- | --- |
 | `archive repair` reported three gaps instead of one | The status reports a release before the files are deleted. The repair uploaded them while the node deleted them. | The test waits for the deletion. So does one that, by reading, could have found no gap. |
 | `restore --from-mirror` ended with `outcome_unknown` | The leader of headquarters stalled during the fence. | The helper repeats an operator's command once. |
+| `archive repair` found no source for events that the standby had | The standby was replacing its link after a stall. The repair refused, and said to repeat it. | The two tests that need a link repeat it. |
 | `TestRandomOperations` waited for a forked mirror | A site that was cut off during a restore of headquarters had later checkpoint events. | Such forks are resolved. |
 
 The operation `new-archive` also always failed, because it did not declare the archive as new.

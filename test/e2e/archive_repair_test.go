@@ -17,6 +17,19 @@ import (
 	"github.com/kolvana/realmlog/test/harness"
 )
 
+// repairUntil repeats a repair until it has expectedExitCode and prints expectedText, because it asks no realm whose link is being replaced.
+func (f archiveFleet) repairUntil(expectedExitCode int, expectedText string, flags ...string) (output string) {
+	f.t.Helper()
+	harness.WaitUntil(f.t, func(context.Context) error {
+		result := f.RunCommand("hq", append([]string{"archive", "repair", "--yes"}, flags...)...)
+		if output = result.Stdout + result.Stderr; result.ExitCode != expectedExitCode || !strings.Contains(output, expectedText) {
+			return fmt.Errorf("expected exit code %d and %q: %+v", expectedExitCode, expectedText, result)
+		}
+		return nil
+	})
+	return output
+}
+
 func TestRepairRefillsALostArchiveFromTheSiteAndCommitsTheRestAsGaps(t *testing.T) {
 	local, _ := startDirectoryFleet(t, 3, nil)
 	local.writer.appendEvents(budgetEvents + budgetEvents/8)
@@ -78,8 +91,8 @@ func TestSiteShipsAfterItsDeletedEventsWereLostWithHeadquartersAndItsArchive(t *
 		})
 	})
 
-	local.requireFailure("--declare-lost", "hq", "archive", "repair", "--yes")
-	require.Contains(t, local.requireSuccess("hq", "archive", "repair", "--yes", "--declare-lost"), "LOST: positions 513 to")
+	local.repairUntil(1, "--declare-lost")
+	local.repairUntil(0, "LOST: positions 513 to", "--declare-lost")
 	local.appendEvents(placedSite, 1)
 	end := local.WaitForMirror("hq", placedSite)
 	for _, realm := range []string{placedSite, ""} {
@@ -124,7 +137,7 @@ func TestStandbyRefillsTheLogOfHeadquarters(t *testing.T) {
 	local.WaitForMirror(placedSite, "hq")
 	expected := listEventIDs(local.replay("hq-1", "hq"))
 	local.unmountArchive()
-	require.NotContains(t, local.requireSuccess("hq", "archive", "repair", "--yes"), "uploaded 0 ")
+	require.NotContains(t, local.repairUntil(0, "uploaded "), "uploaded 0 ")
 	local.Cut(placedSite)
 	local.Stop("hq-1")
 	local.Restart("hq-1")
