@@ -1,7 +1,7 @@
 # Stalls in the tests of the client, the worker and shipping
 
 The race-instrumented test process was stopped with `SIGSTOP` up to five times per run, for 1 to 6 s, on a host at a load average of 30 to 150.
-For shipping it was also stopped for 6.6 to 8 s, which exceeds the timeout of a link. Every failure was the test's: the product had applied a documented timeout.
+For shipping it was also stopped for 6.6 to 8 s, which exceeds the timeout of a link. In each of these failures the product had applied one of its timeouts, so the test was wrong.
 
 | Tests | Cause | Change | Failed runs before | After |
 | --- | --- | --- | --- | --- |
@@ -9,6 +9,9 @@ For shipping it was also stopped for 6.6 to 8 s, which exceeds the timeout of a 
 | Stopped worker, two tests | The shutdown's 3 s passed before the run was reported | Tests shut down with a timeout of a minute | 3 of 7 | 0 of 11 |
 | Lapsed lease | The job had not started within its lease of 4 s | Leases and job timeouts of 12 s | 1 of 7 | 0 of 11 |
 | Forwarding, four tests | The link ended | Retries after a link failure, as in a client | 3 of 6 | 0 of 12 |
+
+`TestRunWhoseFilesAreLostDoesNotSucceed` failed once in 24 runs of its package, without a stall. Its job deletes the worker's directory with `rm -r`, which exited with status 1.
+By reading, the worker was still deleting the previous run's files there. The job now uses `rm -rf`.
 
 Reading found more, which no run showed. Client tests that count attempts could move to another node, and now know only the leader.
 Two tests of `grpcapi` took a progress report for an answer, and now run in virtual time, as do two with timeouts of 5 and 10 s.

@@ -28,7 +28,8 @@ func TestRunWhoseFilesAreLostDoesNotSucceed(t *testing.T) {
 	f := newFixture(t, 0)
 	f.startWorker("w")
 	for name, test := range map[string]struct{ script, message string }{
-		"deleted":   {`exec > "$REALMLOG_OUTPUT"; rm -r "${PWD%/*}"; echo lost`, "was deleted or replaced"},
+		// With -f, rm succeeds although the worker is deleting the directory of the previous run.
+		"deleted":   {`exec > "$REALMLOG_OUTPUT"; rm -rf "${PWD%/*}"; echo lost`, "was deleted or replaced"},
 		"recreated": {`exec > "$REALMLOG_OUTPUT"; rm -r "$PWD"; mkdir "$PWD"; echo lost`, "was deleted or replaced"},
 		"dangling":  {`ln -s absent "$REALMLOG_OUTPUT"`, "symbolic link to absent"},
 	} {
@@ -189,7 +190,7 @@ func TestIdleWorkerKeepsADirectoryThatItHasRecreated(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 0)
 	f.startWorker("w")
-	f.startJob("cleaner", `rm -r "${PWD%/*}"`)
+	f.startJob("cleaner", `rm -rf "${PWD%/*}"`)
 	f.awaitRun("cleaner")
 	f.startJob("a", `printf %s "$PWD" > "$REALMLOG_OUTPUT"`)
 	directory := string(f.awaitOutput("a").Data)
