@@ -11,7 +11,7 @@ For shipping it was also stopped for 6.6 to 8 s, which exceeds the timeout of a 
 | Forwarding, four tests | The link ended | Retries after a link failure, as in a client | 3 of 6 | 0 of 12 |
 
 `TestRunWhoseFilesAreLostDoesNotSucceed` failed once in 24 runs of its package, without a stall. Its job deletes the worker's directory with `rm -r`, which exited with status 1.
-By reading, the worker was still deleting the previous run's files there. The job now uses `rm -rf`.
+The worker was still deleting the previous run's files there. With 300 more directories in that run, 13 of 60 runs failed, and none with `rm -rf`.
 
 Reading found more, which no run showed. Client tests that count attempts could move to another node, and now know only the leader.
 Two tests of `grpcapi` took a progress report for an answer, and now run in virtual time, as do two with timeouts of 5 and 10 s.
