@@ -30,5 +30,7 @@ or `verify`, in 3 of 7 runs. The tests now repeat those calls. They also repeat 
 One test needs only a stop of 1 s at the wrong time: the comparison with the leader at boot gives up after `comparisonTimeout`, and
 `TestNodeThatDivergesFromTheMajorityStopsAndIsRebuilt` disables the periodic one. It failed once in that way; the cause is inferred from the code.
 That step and each `verify` are now repeated, but only if the attempt took that long. On a fast host the first attempt still decides.
+It then failed once more, in 64 runs with stops. The test had two further assumptions: that a checkpoint includes the altered event, and that another node leads.
+It now waits for both, and passed 279 runs with stops. Which of them had failed is unknown.
 
 A restore whose outcome is unknown after a stop of 10 s still fails its test, and so can a change of members in the tests of `consensus`.

@@ -129,7 +129,12 @@ func TestNodeThatDivergesFromTheMajorityStopsAndIsRebuilt(t *testing.T) {
 	intact.appendBatches("later", 40)
 	realm.waitUntilEqual()
 	expected = intact.replay(api.ReadEventsRequest{})
+	faulty.copyDiskWithCheckpoint(altered.Position + 1)
 	realm.retryIfStalled(func() bool {
+		// A node that boots compares its logs only with another node that leads.
+		waitUntil(t, "another node leads", func() bool {
+			return faulty.consensus.TransferLeadership(t.Context()) == nil && faulty.Status().State == api.StateFollower
+		})
 		faulty.restart(func() {})
 		waitUntil(t, "the node stops or is confirmed", func() bool { return faulty.lifetime.Err() != nil || faulty.consensus.Status().Confirmed })
 		return faulty.lifetime.Err() != nil
