@@ -38,3 +38,8 @@ Readers are now woken only while the simulation waits, and 286 of 286 repetition
 With 3 or 4 processors at a load average of 130 to 280, 2 of 7 runs of that plan had no violation, but no successful `grpc:build_query`.
 The clients of single nodes connect only under load, and from an HTTP address, which takes three TLS handshakes in sequence. They kept exceeding
 the 5 s of a survey. Connecting them during the setup might prevent that; it was not tried.
+
+## An idle realm had one event more
+
+`TestIdleRealmAppendsNothing` failed once. It counted the events when its want had ended, while the simulated worker had yet to confirm the exit
+at the same virtual time. With a delay before that append it failed 5 of 5 runs. The fixture's `awaitWant` now waits until every goroutine is blocked, and 5 of 5 passed.

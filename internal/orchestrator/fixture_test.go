@@ -213,8 +213,10 @@ func (r *testRealm) getWant(id string) api.Want {
 	return call(r.t, r.GetWant, api.GetRequest{ID: id})
 }
 
+// awaitWant returns once the scheduler and the workers have also made their other appends of that instant.
 func (r *testRealm) awaitWant(id string, expected api.WantState) api.Want {
 	r.t.Helper()
+	defer synctest.Wait()
 	want := call(r.t, r.GetWant, api.GetRequest{ID: id, Wait: true})
 	require.Equal(r.t, expected, want.State, want.Message)
 	return want
