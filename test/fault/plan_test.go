@@ -203,14 +203,11 @@ func addNodeEditor(options *harness.Options, editConfig func(*node.Config)) {
 }
 
 func (i *injector) recordHistory(random *rand.Rand) error {
-	faultError := i.runWithSchedules(func() error {
-		err := i.runSources(random)
-		for index := 0; i.hasRetention && index < i.Sites; index++ {
-			// The check of the ticks and each node's final replay read nearly all events through the uplink, whose round trip may still be 600 ms.
-			i.local.SetLink(i.local.Sites()[index].Name, linkproxy.Settings{State: linkproxy.StateUp})
-		}
-		return err
-	})
+	faultError := i.runWithSchedules(func() error { return i.runSources(random) })
+	for index := 0; i.hasRetention && index < i.Sites; index++ {
+		// Each node's final replay reads nearly all events through the uplink, whose round trip may still be 600 ms.
+		i.local.SetLink(i.local.Sites()[index].Name, linkproxy.Settings{State: linkproxy.StateUp})
+	}
 	ctx, cancel := context.WithCancel(i.t.Context())
 	defer cancel()
 	if faultError != nil {
