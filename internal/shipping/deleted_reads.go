@@ -43,7 +43,11 @@ func readDeleted(ctx context.Context, carried *link.Link, request []byte) ([]byt
 	if carried.IsSuspect() {
 		return nil, peercall.MarkTransient(fmt.Errorf("realm %q is late in answering", carried.ID.Realm))
 	}
-	response, err := carried.ReadDeleted(ctx, request, machine.MaxSegmentMessageBytes)
+	call := carried.ReadDeleted
+	if machine.IsPermitRequest(request) {
+		call = carried.RequestPermit
+	}
+	response, err := call(ctx, request, machine.MaxSegmentMessageBytes)
 	if err != nil {
 		return nil, peercall.MarkTransient(fmt.Errorf("realm %q is overloaded, or its link has ended: %w", carried.ID.Realm, err))
 	}

@@ -63,7 +63,7 @@ type Handler interface {
 	// ServeForward and ServeTransfer serve the other end's Forward and OpenTransfer.
 	ServeForward(ctx context.Context, link *Link, stream *mux.Stream)
 	ServeTransfer(ctx context.Context, link *Link, stream *mux.Stream)
-	// ServeDeleted serves the other end's ReadDeleted.
+	// ServeDeleted serves the other end's ReadDeleted and RequestPermit.
 	ServeDeleted(link *Link, stream *mux.Stream)
 }
 
@@ -161,6 +161,12 @@ func (l *Link) ReadDeleted(ctx context.Context, request []byte, maxResponseBytes
 	}
 	l.deletedReadMutex.Lock()
 	defer l.deletedReadMutex.Unlock()
+	return l.RequestPermit(ctx, request, maxResponseBytes)
+}
+
+// RequestPermit is ReadDeleted for a small response, and waits for no other call. The other end may forward
+// the request through realms that dial each other, so that it crosses this link again before it is answered.
+func (l *Link) RequestPermit(ctx context.Context, request []byte, maxResponseBytes int) ([]byte, error) {
 	if err := l.checkOpen(); err != nil {
 		return nil, err
 	}
