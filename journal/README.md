@@ -188,6 +188,7 @@ Hashes from between eaad2ed and 4e80d14, and from between 95c02e4 and 4250d2a, n
 | [intermittent-store-tests](intermittent-store-tests.md) | Why did a test in virtual time depend on the host, and which calls must the tests of the store repeat? |
 | [intermittent-client-worker-shipping](intermittent-client-worker-shipping.md) | Which tests of the client, the worker and shipping failed on a stalled host? |
 | [intermittent-process-tests](intermittent-process-tests.md) | Which tests on real processes depend on timing or on the absence of elections? |
+| [intermittent-fault-suite](intermittent-fault-suite.md) | Why did plans of the fault suite fail intermittently, and what did new seeds show? |
 | [intermittent-end-to-end-tests](intermittent-end-to-end-tests.md) | Which end-to-end tests fail when the host stalls for seconds? |
 | [intermittent-restore-tests](intermittent-restore-tests.md) | Why did tests of forks, restores and archive repairs fail at times? |
 | [bug-ci-host-stalls](bug-ci-host-stalls.md) | Why did five fault tests fail only in CI, and where does the time of CI go? |
