@@ -43,3 +43,9 @@ the 5 s of a survey. Connecting them during the setup might prevent that; it was
 
 `TestIdleRealmAppendsNothing` failed once. It counted the events when its want had ended, while the simulated worker had yet to confirm the exit
 at the same virtual time. With a delay before that append it failed 5 of 5 runs. The fixture's `awaitWant` now waits until every goroutine is blocked, and 5 of 5 passed.
+
+## A cycle through an optional input can fail a rebuild
+
+`TestCycleThroughAnOptionalInputAndAHiddenPartitionEnds` failed 4 times in about 1,200 runs. In the traced run, headquarters found the cycle first and failed its
+rebuilds with `dependency cycle`. The next want then built a fresh instance, which is right, but the test expected a stale one. It now builds and settles once before that check.
+The failed rebuild is not fixed: the partition stays tainted until it is wanted.

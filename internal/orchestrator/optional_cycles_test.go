@@ -107,6 +107,9 @@ func TestCycleThroughAnOptionalInputAndAHiddenPartitionEnds(t *testing.T) {
 		for range 2 {
 			call(t, site.CreateTaint, api.CreateTaintRequest{Partition: "site/rollup/1"})
 			requireNoFurtherRuns(t, hq, site)
+			// If hq detects the cycle before the site does, it fails its rebuild, and only a want builds the model again.
+			hq.build("hq/model")
+			requireNoFurtherRuns(t, hq, site)
 			require.True(t, hq.build("hq/model").Stale)
 			site.build("site/plan")
 		}
