@@ -16,6 +16,7 @@ const (
 	barrierStream       = fleet.HQ + "/bench/catchup"
 	siteConnectedType   = "SiteConnected"
 	siteReadyType       = "SiteReady"
+	leaderObservedType  = "LeaderObserved"
 	siteReplayableType  = "SiteReplayable"
 	siteIndexedType     = "SiteIndexed"
 	siteSteadyType      = "SiteSteady"
@@ -37,12 +38,17 @@ type barrier struct {
 	stopFollowing func()
 
 	mutex sync.Mutex
-	// commitTimes has those of the announcements, by event type.
-	commitTimes map[string][]time.Time
+	// announcements has those of each event type in commit order.
+	announcements map[string][]announcement
+}
+
+type announcement struct {
+	committedAt time.Time
+	text        string
 }
 
 func startBarrier(hq *realm, siteCount int) *barrier {
-	b := &barrier{hq: hq, siteCount: siteCount, commitTimes: map[string][]time.Time{}}
+	b := &barrier{hq: hq, siteCount: siteCount, announcements: map[string][]announcement{}}
 	b.stopFollowing = hq.startTask(b.followAnnouncements)
 	hq.addCleanup(b.stopFollowing)
 	return b
@@ -57,7 +63,7 @@ func (b *barrier) followAnnouncements(ctx context.Context) error {
 			return fmt.Errorf("%w: %.500q", errOtherRoleFailed, event.Data)
 		}
 		b.mutex.Lock()
-		b.commitTimes[event.Type] = append(b.commitTimes[event.Type], event.Time)
+		b.announcements[event.Type] = append(b.announcements[event.Type], announcement{event.Time, string(event.Data)})
 		b.mutex.Unlock()
 		b.changed.Broadcast()
 	}
@@ -85,7 +91,8 @@ func (b *barrier) announceFailure(realmName string, cause error) {
 
 // waitForAllSites returns the commit time of the last site's announcement of eventType.
 func (b *barrier) waitForAllSites(eventType string) (time.Time, error) {
-	return b.waitForAnnouncements(eventType, b.siteCount)
+	last, err := b.waitForAnnouncements(eventType, b.siteCount)
+	return last.committedAt, err
 }
 
 // waitForHQ waits until the role of headquarters has announced eventType.
@@ -94,16 +101,26 @@ func (b *barrier) waitForHQ(eventType string) error {
 	return err
 }
 
-func (b *barrier) waitForAnnouncements(eventType string, count int) (completedAt time.Time, err error) {
+// agreeOnText announces text for the role called roleName, and returns the first text that any role has announced for eventType.
+func (b *barrier) agreeOnText(ctx context.Context, eventType, roleName, text string) (string, error) {
+	if err := b.announce(ctx, eventType, roleName, text); err != nil {
+		return "", err
+	}
+	first, err := b.waitForAnnouncements(eventType, 1)
+	return first.text, err
+}
+
+// waitForAnnouncements returns the last of the first count announcements of eventType.
+func (b *barrier) waitForAnnouncements(eventType string, count int) (last announcement, err error) {
 	err = b.changed.WaitUntil(b.hq.ctx, func() bool {
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
-		if times := b.commitTimes[eventType]; len(times) >= count {
-			completedAt = times[count-1]
+		if received := b.announcements[eventType]; len(received) >= count {
+			last = received[count-1]
 		}
-		return !completedAt.IsZero()
+		return !last.committedAt.IsZero()
 	})
-	return completedAt, err
+	return last, err
 }
 
 // announceAndWait announces eventType for a site and waits for all other sites to do the same.

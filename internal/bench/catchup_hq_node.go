@@ -195,19 +195,23 @@ func followCatchup(r *run, options HQNodeOptions, served *fleet.Node, result *HQ
 	return err
 }
 
-// waitForHQFault returns the fault of this node, or "", when it is due. Every
-// machine looks up the leader before the heal, so that all of them select the same nodes.
+// waitForHQFault returns the fault of this node, or "", when it is due. All machines use the
+// leader that was announced first, because a late one would see the successor of a killed leader and kill that too.
 func (c *catchup) waitForHQFault(ctx context.Context, options HQNodeOptions) (fault string, _ error) {
 	healAt, err := c.waitForHealTime()
 	if err != nil {
 		return "", err
 	}
 	c.sleepUntil(healAt.Add(-healPreparationTime))
-	status, err := c.hq.client.Status(ctx)
+	status, err := c.hq.waitForReadyStatus(startTimeout)
 	if err != nil {
 		return "", err
 	}
-	leaderIndex := slices.IndexFunc(options.buildConfig().Members, func(member api.Member) bool { return member.Name == status.Leader })
+	leader, err := c.barrier.agreeOnText(ctx, leaderObservedType, strconv.Itoa(options.NodeNumber), status.Leader)
+	if err != nil {
+		return "", err
+	}
+	leaderIndex := slices.IndexFunc(options.buildConfig().Members, func(member api.Member) bool { return member.Name == leader })
 	fault = selectHQFault(c.scenario.Faults, options.NodeNumber-1, leaderIndex, len(options.Layout.Hosts))
 	return fault, notify.Sleep(ctx, time.Until(healAt.Add(time.Duration(c.scenario.FaultDelay))))
 }
