@@ -91,3 +91,8 @@ Two runs had a backlog of 1,000 events per small site, versitygw on one more mac
 
 The second run was stopped by mistake before its verification. Both had a minute with almost no upload, and are too short for a small site to fill a segment. So they show neither that the archive keeps up, nor the daily requests,
 which the [benchmark of one site](archive-bundles.md) puts at 730,000.
+
+## Second question for separate machines
+
+The runs above differ in their code, and none is the product. What do three runs of one build take, and what does a large site's link do in each second of them?
+One host cannot answer that, for the reasons at the top. The cluster is the same, without the consumer's machine.
