@@ -94,6 +94,33 @@ func TestOutputOfARunThatSpansTwoHistoriesIsChecked(t *testing.T) {
 	})
 }
 
+func TestOverdueWantWaitsForTheCheckOfAnOutputThatWasBuiltInTime(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		site.buildChunkedOutputs(func(input model.Input) error {
+			time.Sleep(time.Second)
+			if input.Partition == "site/model/kept" {
+				return nil
+			}
+			return api.Errorf(api.CodeNotFound, "the realm lacks a chunk")
+		})
+		site.applyJobs(newJob("model/{name}"))
+		expectedStates := map[string]api.WantState{"kept": api.WantSatisfied, "lost": api.WantExpired}
+		for name := range expectedStates {
+			site.build("site/model/" + name)
+		}
+		site.stopNode()
+		for name := range expectedStates {
+			call(t, site.CreateWant, api.CreateWantRequest{ID: name, Partition: "site/model/" + name, TTL: api.Duration(time.Minute)})
+		}
+		site.recordNewHistory()
+		advanceTime(5 * time.Minute)
+		site.startNode()
+		for name, expected := range expectedStates {
+			site.awaitWant(name, expected)
+		}
+	})
+}
+
 func TestKnownIssueOutputThatANewHistoryLacksIsRebuiltWithoutAWant(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
 		site.buildChunkedOutputs(func(model.Input) error { return api.Errorf(api.CodeNotFound, "the realm lacks a chunk") })

@@ -174,11 +174,15 @@ func (s *wantScheduler) expireWants(name string, overdue []*model.Want) error {
 	return nil
 }
 
-// decideOverdueWant returns the outcome of a want whose partition was built in time, or none while the search for late events has yet to decide it.
+// decideOverdueWant returns the outcome of a want whose partition was built in time, or none while the check of its output
+// or the search for late events has yet to decide it.
 func (s *wantScheduler) decideOverdueWant(want *model.Want, status *model.Status) (model.WantOutcome, error) {
 	expired := model.WantOutcome{State: api.WantExpired, Message: "the partition was built within the want's ttl, but is invalid"}
 	if status.IsInvalid {
 		return expired, nil
+	}
+	if isStored, err := s.verifyInheritedOutput(want.Partition, status.Instance); !isStored {
+		return model.WantOutcome{}, err
 	}
 	use, covered, err := s.classifyUse(want, status)
 	switch {
