@@ -48,4 +48,13 @@ at the same virtual time. With a delay before that append it failed 5 of 5 runs.
 
 `TestCycleThroughAnOptionalInputAndAHiddenPartitionEnds` failed 4 times in about 1,200 runs. In the traced run, headquarters found the cycle first and failed its
 rebuilds with `dependency cycle`. The next want then built a fresh instance, which is right, but the test expected a stale one. It now builds and settles once before that check.
-The failed rebuild is not fixed: the partition stays tainted until it is wanted.
+
+**Wrong guess:** the bug is rare, and needs a hidden partition or an unusual order. Headquarters also found the cycle first in a run that passed.
+There the site's run requested its omitted input, which replaced the failed rebuild. It makes no such request for an input that has already failed,
+and the test's `optional_after` of 1 s is about the time in which that failure arrives. With 20 s, the partitions stayed tainted in 64 of 64 runs, half of them without a hidden partition.
+
+**Not fixed:** `TestKnownIssueTaintRebuildsAnOptionalInputOnACycleAcrossRealms` forces the order. A want's ancestors do not say which input is optional,
+so the realm that closes the cycle fails its wants even at a required input. Neither option was tried:
+
+- Mark optional inputs in the ancestors, and break the cycle there. That changes the messages between realms.
+- Set `AwaitedInput` in the failure, so that the wants are repeated once the input is built. They would still fail first, and it needs a proof that the repetitions end.

@@ -107,7 +107,7 @@ func TestCycleThroughAnOptionalInputAndAHiddenPartitionEnds(t *testing.T) {
 		for range 2 {
 			call(t, site.CreateTaint, api.CreateTaintRequest{Partition: "site/rollup/1"})
 			requireNoFurtherRuns(t, hq, site)
-			// If hq detects the cycle before the site does, it fails its rebuild, and only a want builds the model again.
+			// If hq's cycle failure reaches the site within optional_after, only a want builds the model again (a known issue).
 			hq.build("hq/model")
 			requireNoFurtherRuns(t, hq, site)
 			require.True(t, hq.build("hq/model").Stale)
