@@ -18,8 +18,8 @@ import (
 	"github.com/kolvana/realmlog/internal/transport/mux"
 )
 
-// The two data centres each have one call over their link. A standby's is the handover, which
-// returns a plan.Advertisement. A primary's names an origin, and returns the standby's watermark.
+// The two data centres each have one call over their link. A standby's returns a plan.Advertisement, and first
+// fences the primary unless the request is empty. A primary's names an origin, and returns the standby's watermark.
 
 const (
 	failoverCallTimeout     = 10 * time.Second
@@ -69,11 +69,13 @@ func (h *linkHandler) ServeFailover(ctx context.Context, carried *link.Link, str
 		if h.policy.IsStandby() {
 			return event.AppendMark(nil, replica.ReadOrigin(h.store, string(request)).Watermark), nil
 		}
-		if err := h.store.CommitSupersession(ctx, nil); err != nil {
+		if len(request) == 0 {
+			_ = h.awaitCommittedEvents(ctx) // An outdated answer only leaves more for the handover.
+		} else if err := h.store.CommitSupersession(ctx, nil); err != nil {
 			return nil, err
 		}
-		final := h.describeLink(carried).BuildAdvertisement(h.store, &h.policy, h.view.Load())
-		return final.Encode(carried.Format), nil
+		current := h.describeLink(carried).BuildAdvertisement(h.store, &h.policy, h.view.Load())
+		return current.Encode(carried.Format), nil
 	})
 }
 
@@ -89,27 +91,37 @@ func (s *Shipper) RequestHandover(ctx context.Context) (api.Position, error) {
 	if !s.policy.IsStandby() {
 		return 0, api.Errorf(api.CodeFailedPrecondition, "realm %q is not a standby", s.config.Realm)
 	}
-	response, err := s.callOtherDataCentre(ctx, []byte(s.config.Realm), false)
+	offers, err := s.fetchOffers(ctx, []byte(s.config.Realm))
 	if err != nil {
 		return 0, api.Errorf(api.CodeUnavailable, "realm %q has not confirmed the handover: %v", s.policy.Failover.Primary, err)
 	}
-	final, err := plan.DecodeAdvertisement(response)
-	if err != nil || len(final.Offers) == 0 {
-		return 0, errors.Join(err, errors.New("the answer to the handover is malformed"))
-	}
-	if err := s.awaitOffers(ctx, final.Offers); err != nil {
+	if err := s.awaitOffers(ctx, offers); err != nil {
 		return 0, api.Errorf(api.CodeUnavailable, "realm %q is fenced, but %v; repeat the request", s.policy.Failover.Primary, err)
 	}
-	return final.Offers[0].End, nil
+	return offers[0].End, nil
 }
 
-// AwaitCatchUp returns nil once this standby has committed the events that its primary offers at the time of the call.
+// AwaitCatchUp returns nil once this standby has committed the events that its primary has at the time of the call.
+// The link's last advertisement can predate the record of a large output, which would then be fetched while appends pause.
 func (s *Shipper) AwaitCatchUp(ctx context.Context) error {
-	connected, isLinked := s.view.Load().FindConnectedLink(s.policy.Failover.Primary)
-	if !isLinked || len(connected.Offers) == 0 {
-		return fmt.Errorf("realm %q has not reported the ends of its logs", s.policy.Failover.Primary)
+	offers, err := s.fetchOffers(ctx, nil)
+	if err != nil {
+		return fmt.Errorf("realm %q has not reported the ends of its logs: %w", s.policy.Failover.Primary, err)
 	}
-	return s.awaitOffers(ctx, connected.Offers)
+	return s.awaitOffers(ctx, offers)
+}
+
+// fetchOffers sends request to the primary. The first offer is that of its own log.
+func (s *Shipper) fetchOffers(ctx context.Context, request []byte) ([]plan.Offer, error) {
+	response, err := s.callOtherDataCentre(ctx, request, false)
+	if err != nil {
+		return nil, err
+	}
+	advertisement, err := plan.DecodeAdvertisement(response)
+	if err != nil || len(advertisement.Offers) == 0 {
+		return nil, errors.Join(err, errors.New("the advertisement is malformed"))
+	}
+	return advertisement.Offers, nil
 }
 
 func (s *Shipper) awaitOffers(ctx context.Context, offers []plan.Offer) error {

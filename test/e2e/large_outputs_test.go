@@ -83,14 +83,17 @@ func (f outputFleet) requireContent(expected api.OutputContent, open func(contex
 }
 
 func (f outputFleet) waitUntilFetched(realm string) {
-	harness.WaitUntil(f.t, func(context.Context) error {
-		for _, name := range f.ListNodeNames(realm) {
-			if marks, _ := filepath.Glob(filepath.Join(f.Node(name).DataDirectory, "outputs/instances/*/fetched")); len(marks) > 0 {
-				return nil
-			}
+	harness.WaitUntil(f.t, func(context.Context) error { return f.checkFetched(realm) })
+}
+
+// checkFetched returns nil if a node of realm has fetched a whole output of another realm.
+func (f outputFleet) checkFetched(realm string) error {
+	for _, name := range f.ListNodeNames(realm) {
+		if marks, _ := filepath.Glob(filepath.Join(f.Node(name).DataDirectory, "outputs/instances/*/fetched")); len(marks) > 0 {
+			return nil
 		}
-		return errors.New("the output is not fetched")
-	})
+	}
+	return errors.New("the output is not fetched")
 }
 
 func TestLargeOutputSurvivesANodeAndIsRebuiltWhenLost(t *testing.T) {

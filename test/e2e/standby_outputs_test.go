@@ -5,12 +5,15 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/fleet"
+	"github.com/kolvana/realmlog/internal/fleet/linkproxy"
 	"github.com/kolvana/realmlog/test/harness"
 )
 
@@ -41,10 +44,18 @@ func TestPromotedStandbyHasTheOutputsOfHeadquarters(t *testing.T) {
 	require.Equal(t, model.RunID, f.requirePromotedOutput().RunID)
 }
 
-func TestPlannedSwitchKeepsAnOutputThatWasJustBuilt(t *testing.T) {
+func TestPlannedSwitchFetchesAnOutputThatWasJustBuiltBeforeItFences(t *testing.T) {
 	f, operator := startStandbyOutputFleet(t)
+	f.SetLink(fleet.Standby, linkproxy.Settings{DownloadMbitPerSecond: 4, RTTMilliseconds: 600})
 	model := f.buildPartition(fleet.HQ, "hq/model")
-	require.True(t, operator.promote(fleet.Standby, "--planned").IsLossless)
+	var promotions sync.WaitGroup
+	defer promotions.Wait()
+	promotions.Go(func() { assert.True(t, operator.promote(fleet.Standby, "--planned").IsLossless) })
+	f.WaitForStatus("hq-1", func(status api.Status) bool {
+		return status.Realm != fleet.HQ || status.Failover != nil && status.Failover.IsFenced
+	})
+	require.NoError(t, f.checkFetched(fleet.Standby), "appends must not pause for the transfer")
+	promotions.Wait()
 	f.Kill("hq-1")
 	require.Equal(t, model.RunID, f.requirePromotedOutput().RunID)
 }
