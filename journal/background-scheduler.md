@@ -76,7 +76,7 @@ filtered page of history after 500 events, and a read leaves one core free. The 
 
 ## Full size, and what remains
 
-[performance.md](../docs/performance.md#catch-up) has the runs, at 85e3fdf. Those on its "busier set" are of ab39b5e with extra logging.
+[release-figures](release-figures.md#catch-up) has the runs, at 85e3fdf. Those on its "busier set" are of ab39b5e with extra logging.
 
 - **The feedback costs up to half of the rate on five nodes.** In the runs of 58 and 63 s the share stayed near 0.55, at ratios of 1.64 and 1.84. In another, the rate was low
   for 25 s although the client's p99 had hardly risen: the leader does not see the client's round trip, so its ratio is higher than the gate's.

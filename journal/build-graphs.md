@@ -58,7 +58,7 @@ These are counts and virtual times from the package's tests, so the host's load 
 
 ## On real processes
 
-The commands are in [performance.md](../docs/performance.md#large-graphs-and-histories). The nodes and workers of eaad2ed and of this design alternated, three times each.
+The commands are in [release-figures](release-figures.md#large-graphs-and-histories). The nodes and workers of eaad2ed and of this design alternated, three times each.
 
 | Scenario | Figure | Before | After |
 | --- | --- | --- | --- |

@@ -96,3 +96,41 @@ which the [benchmark of one site](archive-bundles.md) puts at 730,000.
 
 The runs above differ in their code, and none is the product. What do three runs of one build take, and what does a large site's link do in each second of them?
 One host cannot answer that, for the reasons at the top. The cluster is the same, without the consumer's machine.
+
+The runs N, O and P used 99dc8ee, one after another on one cluster, with profiling. Each verified 1.13 to 1.14 billion events without an election or a lost lease, and failed the gate.
+O and P also polled one node's status every 3 s, and P took a goroutine profile of every node every 4 s. The transfers' code is that of I, so the shorter times show how runs vary, and are no gain.
+
+| | N | O | P |
+| --- | --- | --- | --- |
+| **Catch-up, s; the limit is 58** | **187** | **177** | **159** |
+| Reconnect: 50%; 90%; last | 3.0; 4.1; 10 | 2.9; 3.6; 7.5 | 2.8; 3.4; 5.0 |
+| Receive | 110; 132; 187 | 93; 113; 177 | 99; 116; 159 |
+| Committed and served | 115; 136; 187 | 95; 120; 177 | 101; 119; 159 |
+| Indexed, for 221 sites | 152; 167; 188 | 148; 156; 179 | 132; 144; 159 |
+| Append p99 at headquarters before; during, ms | 25; 115 | 38; 63 | 23; 258 |
+| Up to the 90%, of a machine's 8 cores: computing | 38% | 40% | 40% |
+| The node in the kernel | 13% | 13% | 12% |
+| The tunnels and the probes | 15% | 16% | 18% |
+| Withheld by the host | 15% | 13% | 12% |
+| Idle | 19% | 18% | 18% |
+| Share of the time in which a thread was blocked on the disk | 29% | 31% | 22% |
+| Last site: link busy; link idle, s | 99; 87 | 122; 55 | 90; 68 |
+| Live lag p99 afterwards, s | 1.9 | 2.7 | 2.8 |
+
+The lag of 8.6 s in K and M did not return, so the batched merged reads were not its cause by themselves.
+
+| Committed thousand events/s of the median unfinished large site | O | P |
+| --- | --- | --- |
+| While the small sites catch up, to 100 s | 93 to 147 | 80 to 172 |
+| From then to 150 s, when few transfers wait for the scheduler | 62 to 81 | 106 to 161 |
+| What its link allows: unpacked; packed | 150; 320 | 150; 320 |
+
+**Wrong guess:** that the large sites run at the speed of their links once the small ones have ended. In O they became slower. That is also when the nodes index the small sites' backlogs.
+
+**Why the last were last: they waited for other work, and sent too many bytes.**
+
+1. The last sites' links were busy for 84 to 122 s instead of 58, so most of their blocks were not packed.
+2. In each 8 s, up to 12 of the 30 large sites changed their primary, and often one made no progress.
+3. From 105 s on, the goroutine profiles of P have on average 21 goroutines of all nodes blocked in `Index.freezeActiveMemtable` below `enforceBudget`, 19 on a log's
+   `writeMutex` in an index query that indexes first, and 18 in `diskHealth.startWrite`. A long backlog indexes inline beyond a million unindexed events, so it can wait for the first two.
+   The profiles do not say which origin a goroutine serves, so that this slows the large sites is an inference. No fix was tried.

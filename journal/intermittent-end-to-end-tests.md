@@ -42,3 +42,8 @@ None of these was reproduced here.
 
 - `TestLeaderHasASuccessorBeforeItShutsDown` needs the transfer within the node's 3 s.
 - A repeated `fork resolve` fails if the first attempt took effect, and `AddMember` and `RemoveMember` are mostly called once.
+
+## The benchmark killed two leaders
+
+`TestCatchupWithOneCommandPerMachine` hung once in six runs at a load of 150. The files of two nodes of three ended within 0.3 s. Each machine had looked up the leader by itself,
+100 ms before the fault; a late one would find its own node as the successor. They now use the first answer that is committed. The hang was not reproduced on purpose.

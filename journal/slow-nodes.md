@@ -47,7 +47,7 @@ which lost 0.8, 0.8 and 2.4 cores to their hosts. An independent probe on them, 
 ## Full size
 
 A set of full-size runs of the quick recovery and the longer avoidance cost about 105 core-hours. Its results were lost with the machine that held them,
-and it has not been repeated. The figures in [performance.md](../docs/performance.md#catch-up) therefore predate both changes.
+and it has not been repeated. The figures in [release-figures](release-figures.md#catch-up) therefore predate both changes.
 
 ## CPU time of the storing nodes
 

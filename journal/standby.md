@@ -77,3 +77,9 @@ Forty real sites have `--rate 50 --events 2000 --cause CAUSE`, and the others `-
 | 3,000, kill | 1.0, 0.8, 1.6 | 14.3, 14.1, 13.8 | 1.3, 1.1, 1.9 | 0.06, 0.15, 0.14 | 1.4 to 1.9 |
 
 The sites sent exactly what the standby lacked. The 3,000 sites had a twentieth of the chain's load.
+
+## Large outputs in the pause of a planned switch
+
+An independent tester finished an 18 MB output just before `promote --planned`, at 16 Mbit/s. Appends paused for 10 to 13 s in 3 of 4 runs. The catch-up before the fence used the link's
+last advertisement, which lacked that output's record. The standby now asks for the ends, and three runs paused for 0.44 to 0.50 s.
+Builds that keep outpacing the link still paused appends for 8 to 13 s before that change, which does not address them: the alternatives are to lose their outputs, or to stop builds before appends. Neither was built.

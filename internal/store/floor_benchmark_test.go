@@ -144,7 +144,7 @@ func readResidentBytes(t *testing.T) (current, peak uint64) {
 	return status.VmRSS, status.VmHWM
 }
 
-// TestSiteKeepsToItsBudget is a benchmark of one store on the disk of TMPDIR. See docs/performance.md.
+// TestSiteKeepsToItsBudget is a benchmark of one store on the disk of TMPDIR. See journal/release-figures.md.
 func TestSiteKeepsToItsBudget(t *testing.T) {
 	if *retentionEvents == 0 {
 		t.Skip("requires -retention.events")
