@@ -60,3 +60,10 @@ Members that do not run are removed, because the survivors could not elect a lea
 ## Tests
 
 Three role changes are repeated with a power loss at each write, by entries and by snapshots, and must end in the same manifest. The consensus simulation has the restart within a process.
+
+## A damaged role file
+
+A soak with new seeds (3243168953) truncated `role` and the WAL of a node after three role changes. The node repeated them from the log, found the `replaced-N` of the first time,
+and took that for the progress of an interrupted move. One rename then met an existing directory, and the node exited at each start. Its peers were not affected.
+An earlier directory now gets a suffix before `role-next` is written. The power-loss tests had missed it, partly because `vfs.Memory` lets a rename replace a directory that is not empty.
+While that node served its earlier role, two workers of its data centre exited with "endpoints must belong to one realm". That is unchanged.

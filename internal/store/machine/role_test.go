@@ -386,3 +386,29 @@ func TestDemotionAfterADeletionStartsWithoutLogs(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []string{machine.MergeDirectory, machine.MirrorsDirectory, machine.OwnDirectory}, names)
 }
+
+func TestNodeWithADamagedRoleFileRepeatsItsRoleChanges(t *testing.T) {
+	script := newRoleScript(t)
+	entryCount := len(script.entries)
+	for snapshotCount := range entryCount + 1 {
+		node := &roleNode{script: script, disk: script.reference.disk.Clone()}
+		t.Cleanup(node.closeMachine)
+		require.NoError(t, vfs.WriteFileAtomic(node.disk, machinetest.Directory+"/role", []byte("damaged")))
+		// The node has mirrored the other data centre in both of its terms as headquarters, and its demotion has moved the first mirror.
+		for _, path := range []string{"/replaced-2/mirrors/standby.0/first", "/mirrors/standby.0/second"} {
+			require.NoError(t, node.disk.MkdirAll(machinetest.Directory+path))
+		}
+		require.NoError(t, node.runStep(node.openMachine))
+		require.NoError(t, node.installSnapshot(snapshotCount), "snapshot of %d entries", snapshotCount)
+		require.NoError(t, node.applyUpTo(entryCount), "snapshot of %d entries", snapshotCount)
+		require.NoError(t, node.saveCheckpoint())
+		require.Equal(t, script.manifests[entryCount-1], node.checkpoint, "snapshot of %d entries", snapshotCount)
+		require.Equal(t, machinetest.Replay(t, script.reference.View().ReadEvents, api.ReadEventsRequest{Realm: ownRealm}),
+			machinetest.Replay(t, node.View().ReadEvents, api.ReadEventsRequest{Realm: ownRealm}))
+		// A rename onto the first mirror replaces it in vfs.Memory, and fails on a real filesystem.
+		require.True(t, slices.ContainsFunc([]string{"/replaced-2", "/replaced-2.1"}, func(directory string) bool {
+			_, err := node.disk.List(machinetest.Directory + directory + "/mirrors/standby.0/first")
+			return err == nil
+		}), "snapshot of %d entries", snapshotCount)
+	}
+}
