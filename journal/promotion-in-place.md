@@ -67,3 +67,7 @@ A soak with new seeds (3243168953) truncated `role` and the WAL of a node after 
 and took that for the progress of an interrupted move. One rename then met an existing directory, and the node exited at each start. Its peers were not affected.
 An earlier directory now gets a suffix before `role-next` is written. The power-loss tests had missed it, partly because `vfs.Memory` lets a rename replace a directory that is not empty.
 While that node served its earlier role, two workers of its data centre exited with "endpoints must belong to one realm". That is unchanged.
+
+Five more soaks followed that fix, and three passed. In seed 3061505313, the load's `realmlog replay` had no `--via` and got the documented `invalid_argument`; it now names its realm, as the appends do.
+**Seed 120713168 stays open, without a test.** Bit flips hit `role`, the WAL and the own log of one node. It replayed the log as the standby, on the own log of `hq`, and asked its peers for damaged blocks of the log
+`standby`, which they no longer have. Setting the own log aside whenever `role` is damaged should end that, but would also do so if every node's file were damaged. It was not tried.

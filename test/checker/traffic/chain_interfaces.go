@@ -93,7 +93,7 @@ func (r *chainReader) followCommand(ctx context.Context, start resumePoint) erro
 	request.After, request.Limit = api.Cursor(start.number), 0
 	_, address, release := r.local.acquireNode(r.random)
 	defer release()
-	command := newCommandEndpoint(r.session.chains.Executable, "", address, r.session.admin)
+	command := newCommandEndpoint(r.session.chains.Executable, r.local.Name, address, r.session.admin)
 	return receiveEvents(ctx, command.SubscribeEvents(ctx, request), func(event api.Event) { r.receive(resumePoint{number: uint64(event.Cursor)}, event) })
 }
 
