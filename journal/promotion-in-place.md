@@ -65,7 +65,7 @@ Three role changes are repeated with a power loss at each write, by entries and 
 
 A soak with new seeds (3243168953) truncated `role` and the WAL of a node after three role changes. The node repeated them from the log, found the `replaced-N` of the first time,
 and took that for the progress of an interrupted move. One rename then met an existing directory, and the node exited at each start. Its peers were not affected.
-An earlier directory now gets a suffix before `role-next` is written. The power-loss tests had missed it, partly because `vfs.Memory` lets a rename replace a directory that is not empty.
+The target of a move now gets a suffix if it exists. **The first fix was wrong:** it renamed the whole earlier directory, so a node with only `role` damaged set its intact logs aside and needed a peer. An independent reader found that. The power-loss tests had missed it, partly because `vfs.Memory` lets a rename replace a directory that is not empty.
 While that node served its earlier role, two workers of its data centre exited with "endpoints must belong to one realm". That is unchanged.
 
 Five more soaks followed that fix, and three passed. In seed 3061505313, the load's `realmlog replay` had no `--via` and got the documented `invalid_argument`; it now names its realm, as the appends do.

@@ -4,10 +4,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/bincodec"
+	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/consensus/core"
 	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/store/restoreplan"
@@ -252,7 +254,7 @@ func (m *Machine) leaveRole() error {
 			return err
 		}
 	}
-	if err := storeNextRole(&m.config, m.nextRole); err != nil {
+	if err := vfs.WriteFileAtomic(m.config.FS, filepath.Join(m.config.Directory, nextRoleFile), m.nextRole.Encode()); err != nil {
 		return err
 	}
 	return fmt.Errorf("%w: realm %q", ErrRoleChanged, m.nextRole.Realm)

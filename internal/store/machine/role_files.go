@@ -59,11 +59,12 @@ func enterRole(config *Config) (*Manifest, error) {
 		return nil, err
 	}
 	if next != nil {
+		move := roleMove{disk: disk, directory: directory, replaced: fmt.Sprint(replacedPrefix, next.state.role.epoch)}
 		var previousEpoch uint64
 		if entered != nil {
 			previousEpoch = entered.state.role.epoch
 		}
-		if err := newRoleMove(config, next).moveLogs(next, previousEpoch); err != nil {
+		if err := move.moveLogs(next, previousEpoch); err != nil {
 			return nil, fmt.Errorf("move the logs for realm %s: %w", next.Realm, err)
 		}
 		entered = next
@@ -79,24 +80,6 @@ type roleMove struct {
 	disk                vfs.FS
 	directory, replaced string
 	err                 error
-}
-
-func newRoleMove(config *Config, next *Manifest) *roleMove {
-	return &roleMove{disk: config.FS, directory: config.Directory, replaced: fmt.Sprint(replacedPrefix, next.state.role.epoch)}
-}
-
-// storeNextRole writes nextRoleFile. From then on, moveLogs takes whatever is in the epoch's replaced directory for its own progress.
-// A node that has lost roleFile repeats role changes, so an earlier directory of that name first gets a numbered suffix.
-func storeNextRole(config *Config, next *Manifest) error {
-	move := newRoleMove(config, next)
-	unusedName := move.replaced
-	for number := 1; move.exists(unusedName); number++ {
-		unusedName = fmt.Sprint(move.replaced, ".", number)
-	}
-	if move.rename(move.replaced, unusedName); move.err != nil {
-		return move.err
-	}
-	return vfs.WriteFileAtomic(config.FS, filepath.Join(config.Directory, nextRoleFile), next.Encode())
 }
 
 func (r *roleMove) exists(path string) bool {
@@ -121,7 +104,14 @@ func (r *roleMove) rename(source, target string) {
 	}
 }
 
-func (r *roleMove) setAside(path string) { r.rename(path, filepath.Join(r.replaced, path)) }
+// setAside adds a numbered suffix if the target exists, because a node that has lost roleFile repeats its role changes.
+func (r *roleMove) setAside(path string) {
+	target := filepath.Join(r.replaced, path)
+	for number := 1; r.exists(target); number++ {
+		target = fmt.Sprint(filepath.Join(r.replaced, path), "-", number)
+	}
+	r.rename(path, target)
+}
 
 // moveLogs can be repeated after a crash. It deletes nothing, and whatever it puts in place is verified by its chain hash before it is used.
 func (r *roleMove) moveLogs(next *Manifest, previousEpoch uint64) error {

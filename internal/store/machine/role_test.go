@@ -406,9 +406,17 @@ func TestNodeWithADamagedRoleFileRepeatsItsRoleChanges(t *testing.T) {
 		require.Equal(t, machinetest.Replay(t, script.reference.View().ReadEvents, api.ReadEventsRequest{Realm: ownRealm}),
 			machinetest.Replay(t, node.View().ReadEvents, api.ReadEventsRequest{Realm: ownRealm}))
 		// A rename onto the first mirror replaces it in vfs.Memory, and fails on a real filesystem.
-		require.True(t, slices.ContainsFunc([]string{"/replaced-2", "/replaced-2.1"}, func(directory string) bool {
-			_, err := node.disk.List(machinetest.Directory + directory + "/mirrors/standby.0/first")
-			return err == nil
-		}), "snapshot of %d entries", snapshotCount)
+		_, err := node.disk.List(machinetest.Directory + "/replaced-2/mirrors/standby.0/first")
+		require.NoError(t, err, "snapshot of %d entries", snapshotCount)
 	}
+}
+
+func TestNodeWithADamagedRoleFileAndACheckpointNeedsNoPeer(t *testing.T) {
+	script := newRoleScript(t)
+	node := &roleNode{script: script, disk: script.reference.disk.Clone(), checkpoint: script.reference.checkpoint, checkpointCount: len(script.entries)}
+	t.Cleanup(node.closeMachine)
+	require.NoError(t, vfs.WriteFileAtomic(node.disk, machinetest.Directory+"/role", []byte("damaged")))
+	script.sources = nil
+	require.NoError(t, node.runStep(node.openMachine))
+	require.Equal(t, machinetest.Replay(t, script.reference.View().ReadEvents, api.ReadEventsRequest{}), machinetest.Replay(t, node.View().ReadEvents, api.ReadEventsRequest{}))
 }
