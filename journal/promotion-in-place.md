@@ -71,3 +71,17 @@ While that node served its earlier role, two workers of its data centre exited w
 Five more soaks followed that fix, and three passed. In seed 3061505313, the load's `realmlog replay` had no `--via` and got the documented `invalid_argument`; it now names its realm, as the appends do.
 **Seed 120713168 stays open, without a test.** Bit flips hit `role`, the WAL and the own log of one node. It replayed the log as the standby, on the own log of `hq`, and asked its peers for damaged blocks of the log
 `standby`, which they no longer have. Setting the own log aside whenever `role` is damaged should end that, but would also do so if every node's file were damaged. It was not tried.
+
+## A bare cursor crossed a resolved fork (open)
+
+A repetition of seed 3061505313, with `-duration 100s -sites 2 -nodes 3 -hq-nodes 3 -rate 30 -build-rate 2 -faults promotion,kill,pause,disk,partition,outage`, violated `one_history` once.
+A `replay --follow` at a site had received positions 131 to 786 of `hq`, which an unplanned promotion lost, and was rightly refused when the site resolved the fork. The reader went back by one event and started
+a new command with that event's bare cursor, which it had received 0.1 s before the refusal. That command was accepted, and delivered the new history. One node of the site had an old disk some seconds earlier, and another had lost its peers.
+No reader with a token was affected. There is no test, because the cause is unknown.
+
+| Guess | By reading |
+| --- | --- |
+| Cursors get the fork's offset before tokens are refused | No: both follow `hasDiverged` |
+| A node that cannot read the new history accepts the token, and returns cursors with the new offset | Probably not: the archive's lineage decides |
+| A stale read on a lagging node turns the cursor into points without a history | Not excluded |
+| The documented confusion of offsets in a stale read, 2^-13 | Not excluded, but unlikely |
