@@ -21,6 +21,7 @@ const (
 	V1 Version = iota + 1
 	V2
 	V3
+	V4
 
 	// Oldest and Newest bound the versions that this release supports on connections. It reads stored data from V1 on.
 	Oldest = V2
