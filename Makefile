@@ -56,11 +56,13 @@ lint:
 	for architecture in $(DIST_ARCHITECTURES); do CGO_ENABLED=0 GOARCH=$$architecture go vet ./cmd/... ./client/... && CGO_ENABLED=0 GOARCH=$$architecture go build -o /dev/null ./cmd/realmlog || exit 1; done
 	for module in . $(NESTED_MODULES); do (cd $$module && go vet ./... && $(GOLANGCI_LINT) run ./...) || exit 1; done
 
-# Builds the previous release from the git history. The tests of upgrades are skipped without it.
-PREVIOUS_RELEASE := 95c02e40747c04703379aa37b37937c802d66205
+# Builds the earlier releases that can still connect, from the git history. The tests of upgrades are skipped without them.
+FORMAT2_RELEASE := 95c02e40747c04703379aa37b37937c802d66205
+FORMAT3_RELEASE := 1fa8921f51f0fe1bcf8b5bec6e2ed5976b5424a6
 .PHONY: build-release
-build-release: .tools/release/$(PREVIOUS_RELEASE)/realmlog
-	ln -sf $(PREVIOUS_RELEASE)/realmlog .tools/release/realmlog-format2
+build-release: .tools/release/$(FORMAT2_RELEASE)/realmlog .tools/release/$(FORMAT3_RELEASE)/realmlog
+	ln -sf $(FORMAT2_RELEASE)/realmlog .tools/release/realmlog-format2
+	ln -sf $(FORMAT3_RELEASE)/realmlog .tools/release/realmlog-format3
 .tools/release/%/realmlog:
 	mkdir -p $(@D)/source
 	git archive --output $(@D)/source/source.tar $*
@@ -68,11 +70,11 @@ build-release: .tools/release/$(PREVIOUS_RELEASE)/realmlog
 	CGO_ENABLED=0 go build -C $(@D)/source -trimpath -buildvcs=false -o ../realmlog ./cmd/realmlog
 	rm -r $(@D)/source
 
-# A shallow checkout lacks that commit, which is reported but is no failure.
+# A shallow checkout lacks those commits, which is reported but is no failure.
 .PHONY: build-release-if-available
 build-release-if-available:
-	@if git cat-file -e '$(PREVIOUS_RELEASE)^{commit}' 2>/dev/null; then $(MAKE) build-release; else \
-		echo 'WARNING: UPGRADES ARE NOT TESTED. This checkout lacks commit $(PREVIOUS_RELEASE); fetch its full history.' >&2; fi
+	@if git cat-file -e '$(FORMAT2_RELEASE)^{commit}' 2>/dev/null; then $(MAKE) build-release; else \
+		echo 'WARNING: UPGRADES ARE NOT TESTED. This checkout lacks commit $(FORMAT2_RELEASE); fetch its full history.' >&2; fi
 
 # Compares realmlog with NATS JetStream and etcd. PEERS_FLAGS=--help lists the flags.
 .PHONY: bench-peers build-peers

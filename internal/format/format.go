@@ -25,7 +25,7 @@ const (
 
 	// Oldest and Newest bound the versions that this release supports on connections. It reads stored data from V1 on.
 	Oldest = V2
-	Newest = V3
+	Newest = V4
 )
 
 // Range is the versions from Min to Max. The zero Range stands for V1 alone,

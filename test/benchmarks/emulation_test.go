@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/internal/bench"
+	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/test/harness"
 )
 
@@ -48,7 +49,7 @@ func TestLargeFleetCatchesUpWhileANodeFails(t *testing.T) {
 func TestEmulatorsOnSeparateMachinesCatchUpWithTheRelease(t *testing.T) {
 	t.Parallel()
 	common := fmt.Sprintf(" --hq-hosts=127.0.0.1 --hq-base-port=%d --sites=0 --emulators=2 %s", harness.ReservePorts(t, 4), smallEmulation)
-	hqNode := startBenchmark(t, "catchup hq-node --node-number=1"+common, "--node-binary", harness.ReleaseBinary(t))
+	hqNode := startBenchmark(t, "catchup hq-node --node-number=1"+common, "--node-binary", harness.FindReleaseBinary(t, format.V2))
 	var roles []*harness.BackgroundCommand
 	for _, role := range []string{"emulator --emulator-number=1", "emulator --emulator-number=2", "hq-load"} {
 		roles = append(roles, startBenchmark(t, "catchup "+role+common))

@@ -14,6 +14,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/knownissue"
+	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/test/harness"
 )
 
@@ -187,7 +188,7 @@ func TestSiteRestoredWithItsCopyGetsExportsAfterAGapInTheLogOfHeadquarters(t *te
 func TestArchiveOfTheReleaseGetsAnIDAndItsLossBecomesAGap(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
-	local := startArchiveFleet(t, harness.Options{Shape: harness.Shape{HQNodes: 1}, ArchiveURL: "file://" + directory, Executable: harness.ReleaseBinary(t)})
+	local := startArchiveFleet(t, harness.Options{Shape: harness.Shape{HQNodes: 1}, ArchiveURL: "file://" + directory, Executable: harness.FindReleaseBinary(t, format.V2)})
 	local.writer.appendEvents(budgetEvents + budgetEvents/8)
 	local.waitUntilWithinBudget()
 	local.Stop("hq-1")

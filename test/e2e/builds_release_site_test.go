@@ -18,7 +18,7 @@ import (
 // with an upgraded headquarters that hides hq/total/20270101. A run of hq/model/20270101 waits while hq.directory has the file "block".
 func startSiteOnTheRelease(t *testing.T) (local *harness.Fleet, hq, site *buildClient) {
 	local = harness.Start(t, harness.Options{
-		Shape: harness.Shape{Sites: 1, Nodes: 1, HQNodes: 1, Workers: 1}, Executable: harness.ReleaseBinary(t), HQExports: []string{},
+		Shape: harness.Shape{Sites: 1, Nodes: 1, HQNodes: 1, Workers: 1}, Executable: harness.FindReleaseBinary(t, format.V2), HQExports: []string{},
 	})
 	local.WaitForMirror("hq", "site-01")
 	local.WaitForMirror("site-01", "hq")

@@ -186,7 +186,7 @@ func TestAggregateLosesTheEventsThatARestoreOfBothRealmsHasLost(t *testing.T) {
 func TestJobsOfTheReleaseStayCurrentAndGainNewKeysRealmByRealm(t *testing.T) {
 	t.Parallel()
 	local := restoreFleet{harness.Start(t, harness.Options{
-		Shape: harness.Shape{Sites: 1, Nodes: 1, HQNodes: 1, Workers: 1}, Executable: harness.ReleaseBinary(t),
+		Shape: harness.Shape{Sites: 1, Nodes: 1, HQNodes: 1, Workers: 1}, Executable: harness.FindReleaseBinary(t, format.V2),
 	}), t}
 	upgradeRealm := func(realm string) {
 		local.ReplaceBinary(harness.BuildBinary(t), realm+"-1", realm+"-worker-1")

@@ -34,7 +34,7 @@ func TestBuildsThroughHiddenLineageContinueBetweenVersions(t *testing.T) {
 			t.Parallel()
 			current := harness.BuildBinary(t)
 			local := harness.Start(t, harness.Options{
-				Shape: harness.Shape{Sites: 1, Nodes: 1, HQNodes: 1, Workers: 1}, Executable: harness.ReleaseBinary(t), HQExports: []string{},
+				Shape: harness.Shape{Sites: 1, Nodes: 1, HQNodes: 1, Workers: 1}, Executable: harness.FindReleaseBinary(t, format.V2), HQExports: []string{},
 			})
 			upgradeRealm := func(realm string) {
 				local.ReplaceBinary(current, realm+"-1", realm+"-worker-1")

@@ -39,12 +39,12 @@ func TestRealmRaisesItsFormatOnlyAfterTheLastNodeOfTheReleaseIsUpgraded(t *testi
 	require.Equal(t, formatEventLines(local.replay("hq-1", "hq"))[:100], formatEventLines(local.replay("hq-2", "hq"))[:100])
 	require.EqualValues(t, harness.ReleaseFormat, local.FetchStatus("hq-1").FormatVersion)
 	waitForLinkFormat(local.Fleet, "site-01-1", "hq", harness.ReleaseFormat)
-	require.Contains(t, local.requireSuccess("hq", "status"), "format version 3 waits for an upgrade or an answer of hq-2, hq-3")
+	require.Contains(t, local.requireSuccess("hq", "status"), "format version 4 waits for an upgrade or an answer of hq-2, hq-3")
 
 	local.ReplaceBinary(current, "hq-2", "hq-3")
 	local.WaitForFormat("hq", format.Newest)
 	waitForLinkFormat(local.Fleet, "site-01-1", "hq", format.Newest)
-	require.Contains(t, local.requireSuccess("hq", "status"), "format version 3\n")
+	require.Contains(t, local.requireSuccess("hq", "status"), "format version 4\n")
 
 	local.ReplaceBinary(release, "hq-3")
 	harness.WaitUntil(t, func(context.Context) error {
@@ -63,7 +63,7 @@ func TestRealmWithTheNewestFormatRefusesANodeOfTheRelease(t *testing.T) {
 	local := restoreFleet{Fleet: harness.Start(t, harness.Options{Shape: harness.Shape{HQNodes: 3}, SpareNodes: 1}), t: t}
 	require.EqualValues(t, format.Newest, local.FetchStatus("hq-1").FormatVersion)
 
-	const refusal = "one end requires format version 3, but the other supports at most version 2"
+	const refusal = "one end requires format version 4, but the other supports at most version 3"
 	local.ReplaceBinary(release, "hq-4")
 	harness.WaitUntil(t, func(context.Context) error {
 		if !strings.Contains(local.Node("hq-4").ReadLogExcerpt(100), refusal) {
@@ -81,5 +81,5 @@ func TestRealmWithTheNewestFormatRefusesANodeOfTheRelease(t *testing.T) {
 	local.Node("hq-3").SetExecutable(release)
 	local.replaceAllDisks("hq")
 	result := harness.RunCommand(t, "restore", "--endpoint", local.Node("hq-1").GRPCAddress, "--no-discovery", backupPath, "--yes")
-	require.Contains(t, result.Stderr, "the backup has format version 3, but a member supports at most version 2")
+	require.Contains(t, result.Stderr, "the backup has format version 4, but a member supports at most version 3")
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/client"
+	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/test/harness"
 )
 
@@ -122,7 +123,7 @@ func TestPollsCarryTheProcessedToken(t *testing.T) {
 }
 
 func TestConsumersAndGroupsAlternateWithThoseOfTheRelease(t *testing.T) {
-	release, local := harness.ReleaseBinary(t), startRestoreFleet(t, 1)
+	release, local := harness.FindReleaseBinary(t, format.V2), startRestoreFleet(t, 1)
 	for index, binary := range []string{release, harness.BuildBinary(t), release, harness.BuildBinary(t)} {
 		local.appendBatch(index, 1)
 		for _, kind := range []string{"--consumer", "--group"} {

@@ -182,7 +182,7 @@ func TestClientReadsItsOwnForwardedAppends(t *testing.T) {
 }
 
 func TestForwardedAppendThatExpectsALostVersionIsRefusedForAnOwnerOfTheRelease(t *testing.T) {
-	local := startExportFleet(t, harness.Options{Shape: harness.Shape{Sites: 1, Nodes: 1, HQNodes: 1}, Executable: harness.ReleaseBinary(t)})
+	local := startExportFleet(t, harness.Options{Shape: harness.Shape{Sites: 1, Nodes: 1, HQNodes: 1}, Executable: harness.FindReleaseBinary(t, format.V2)})
 	local.ReplaceBinary(harness.BuildBinary(t), "hq-1")
 	local.WaitForFormat("hq", format.Newest)
 	prepareSuccessor := func(predecessorID string) api.StreamAppend {

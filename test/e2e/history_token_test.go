@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/test/harness"
 )
 
@@ -98,7 +99,7 @@ func TestConsumerContinuesFromASaveOfTheRelease(t *testing.T) {
 }
 
 func TestCommandOfTheReleaseNoticesARestore(t *testing.T) {
-	release := harness.ReleaseBinary(t)
+	release := harness.FindReleaseBinary(t, format.V2)
 	local := startRestoreFleet(t, 1)
 	path := local.createBackup("site-01")
 	local.appendBatch(100, 1)

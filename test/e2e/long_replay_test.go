@@ -18,6 +18,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/fleet"
+	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/test/harness"
 )
 
@@ -202,7 +203,7 @@ func TestSubscriptionAlternatesBetweenBlocksAndLiveEvents(t *testing.T) {
 }
 
 func TestLongReplayAndRealmPatternsWorkWithTheRelease(t *testing.T) {
-	release := harness.ReleaseBinary(t)
+	release := harness.FindReleaseBinary(t, format.V2)
 	f := startLongReplayFleet(t, harness.Options{Shape: harness.Shape{HQNodes: 3}, Executable: release})
 	f.appendThousands(40, "hq")
 	store := f.NewClient("hq")

@@ -171,7 +171,7 @@ func TestSlowReplicaDelaysNoWatermarkAndCostsItsSendersBoundedMemory(t *testing.
 
 func TestMirrorOfTheReleaseContinuesOnThreeNodesAfterARollingUpgrade(t *testing.T) {
 	t.Parallel()
-	local := restoreFleet{t: t, Fleet: harness.Start(t, harness.Options{Shape: harness.Shape{Sites: 1, Nodes: 1, HQNodes: 5}, Executable: harness.ReleaseBinary(t)})}
+	local := restoreFleet{t: t, Fleet: harness.Start(t, harness.Options{Shape: harness.Shape{Sites: 1, Nodes: 1, HQNodes: 5}, Executable: harness.FindReleaseBinary(t, format.V2)})}
 	writer := newRecordingWriter(t, local.Fleet, placedSite)
 	writer.appendEvents(3000)
 	stopLoad := writer.startLoad()

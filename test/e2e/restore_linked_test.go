@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/node"
 	"github.com/kolvana/realmlog/test/harness"
 )
@@ -77,7 +78,7 @@ func TestRestoreNamesEachLogOfALinkedStandbyThatItCannotTake(t *testing.T) {
 			t.Parallel()
 			options := harness.Options{HQExports: []string{"hq/"}}
 			if testCase.runsRelease {
-				options.Executable = harness.ReleaseBinary(t)
+				options.Executable = harness.FindReleaseBinary(t, format.V2)
 			}
 			local, path := startLinkedHolderFleet(t, options)
 			testCase.prepare(local)

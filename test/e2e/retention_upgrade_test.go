@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/node"
 	"github.com/kolvana/realmlog/internal/store"
 	"github.com/kolvana/realmlog/internal/store/machine"
@@ -39,7 +40,7 @@ func TestSiteDeletesNothingWhileItOrHeadquartersRunsTheRelease(t *testing.T) {
 	const siteNode = placedSite + "-1"
 	for _, order := range [][]string{{"hq-1", siteNode}, {siteNode, "hq-1"}} {
 		t.Run(order[0]+" first", func(t *testing.T) {
-			options := harness.Options{Shape: harness.Shape{Sites: 1, Nodes: 1, HQNodes: 1}, ArchiveURL: "file://" + t.TempDir(), Executable: harness.ReleaseBinary(t)}
+			options := harness.Options{Shape: harness.Shape{Sites: 1, Nodes: 1, HQNodes: 1}, ArchiveURL: "file://" + t.TempDir(), Executable: harness.FindReleaseBinary(t, format.V2)}
 			options.ConfigureNode = func(config *node.Config) { config.Retention.MaxBytes = store.MinRetentionBytes }
 			local := archiveFleet{restoreFleet: restoreFleet{t: t, Fleet: harness.Start(t, options)}, url: options.ArchiveURL}
 			writer := local.deleteCurrentEvents(placedSite)

@@ -23,7 +23,7 @@ func TestPromisesHoldWhileAFleetOfTheReleaseIsUpgraded(t *testing.T) {
 		t.Run(upgradedRealms, func(t *testing.T) {
 			t.Parallel()
 			p := newShortPlan(11, harness.Shape{Sites: 2, Nodes: 3, HQNodes: 3, Workers: 2}, classKill, classLink)
-			p.previousExecutable, p.upgradedRealms, p.hasRandomTopology = harness.ReleaseBinary(t), upgradedRealms, true
+			p.previousExecutable, p.upgradedRealms, p.hasRandomTopology = harness.FindReleaseBinary(t, format.V2), upgradedRealms, true
 			requireCoverage(t, p, "remote_append/ok", "remote_read/ok", "want/ok", "run/RunSucceeded")
 		})
 	}
@@ -32,10 +32,31 @@ func TestPromisesHoldWhileAFleetOfTheReleaseIsUpgraded(t *testing.T) {
 // The fleet has an archive, retention, placed mirrors and consumer groups. site-02 is not upgraded.
 func TestPromisesHoldWhileAFleetThatDeletesIsUpgraded(t *testing.T) {
 	t.Parallel()
-	p := newShortPlan(14, harness.Shape{Sites: 2, Nodes: 3, HQNodes: 5, Workers: 2}, classKill, classLink)
-	p.previousExecutable, p.upgradedRealms = harness.ReleaseBinary(t), "hq,site-01"
-	p.hasRetention, p.placesMirrors, p.GroupMembers, p.BatchEvents, p.linkOutage = true, true, 3, 256, p.linkOutage/2
+	p := newRetentionUpgradePlan(harness.FindReleaseBinary(t, format.V2))
 	requireCoverage(t, p, "remote_append/ok", "remote_read/ok", "want/ok", "run/RunSucceeded", "client:group_page")
+}
+
+// site-02 stays on format version 3, and the second plan also has an archive, retention, placed mirrors and consumer groups.
+func TestPromisesHoldWhileAFleetOfFormat3IsUpgraded(t *testing.T) {
+	t.Parallel()
+	for name, hasRetention := range map[string]bool{"plain": false, "retention": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := newShortPlan(15, harness.Shape{Sites: 2, Nodes: 3, HQNodes: 3, Workers: 2}, classKill, classLink)
+			p.previousExecutable, p.upgradedRealms = harness.FindReleaseBinary(t, format.V3), "hq,site-01"
+			if hasRetention {
+				p = newRetentionUpgradePlan(p.previousExecutable)
+			}
+			requireCoverage(t, p, "remote_append/ok", "remote_read/ok", "want/ok", "run/RunSucceeded")
+		})
+	}
+}
+
+func newRetentionUpgradePlan(previousExecutable string) plan {
+	p := newShortPlan(14, harness.Shape{Sites: 2, Nodes: 3, HQNodes: 5, Workers: 2}, classKill, classLink)
+	p.previousExecutable, p.upgradedRealms = previousExecutable, "hq,site-01"
+	p.hasRetention, p.placesMirrors, p.GroupMembers, p.BatchEvents, p.linkOutage = true, true, 3, 256, p.linkOutage/2
+	return p
 }
 
 func (p plan) upgradesRealm(name string) bool {

@@ -13,14 +13,20 @@ import (
 )
 
 // ReleaseFormat is the highest format version that the previous release supports.
-const ReleaseFormat = format.V2
+const ReleaseFormat = format.V3
 
 // ReleaseBinary returns the binary of the previous release. Without `make build-release` it skips the test.
 func ReleaseBinary(t testing.TB) string {
 	t.Helper()
+	return FindReleaseBinary(t, ReleaseFormat)
+}
+
+// FindReleaseBinary is ReleaseBinary for the release whose highest format version is version.
+func FindReleaseBinary(t testing.TB, version format.Version) string {
+	t.Helper()
 	moduleDirectory, err := findModuleDirectory()
 	require.NoError(t, err)
-	binary := filepath.Join(moduleDirectory, ".tools", "release", fmt.Sprintf("realmlog-format%d", ReleaseFormat))
+	binary := filepath.Join(moduleDirectory, ".tools", "release", fmt.Sprintf("realmlog-format%d", version))
 	if _, err := os.Stat(binary); err != nil {
 		t.Skipf("requires `make build-release`: %v", err)
 	}

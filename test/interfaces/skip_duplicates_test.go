@@ -52,7 +52,7 @@ func TestAppendSkipsDuplicatesThroughEveryInterface(t *testing.T) {
 
 func TestSkippingDuplicatesNeedsFormatVersion3(t *testing.T) {
 	t.Parallel()
-	local := harness.Start(t, harness.Options{Shape: harness.Shape{Sites: 1, Nodes: 1, HQNodes: 3}, Executable: harness.ReleaseBinary(t)})
+	local := harness.Start(t, harness.Options{Shape: harness.Shape{Sites: 1, Nodes: 1, HQNodes: 3}, Executable: harness.FindReleaseBinary(t, format.V2)})
 	local.ReplaceBinary(harness.BuildBinary(t), "site-01-1", "hq-1")
 	local.WaitForFormat("site-01", format.Newest)
 	local.WaitForReady("hq-1")

@@ -16,6 +16,7 @@ import (
 	"github.com/kolvana/realmlog/internal/auth"
 	"github.com/kolvana/realmlog/internal/auth/login"
 	"github.com/kolvana/realmlog/internal/consumergroup"
+	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/protoconv"
 	"github.com/kolvana/realmlog/internal/replay"
 	"github.com/kolvana/realmlog/test/harness"
@@ -214,7 +215,7 @@ func TestLongStrictReplayOmitsNoEvent(t *testing.T) {
 }
 
 func TestNodeOfTheReleaseRefusesAStrictReplayFromWhichItMightOmitAnEvent(t *testing.T) {
-	f := startFleet(t, harness.Options{Executable: harness.ReleaseBinary(t)})
+	f := startFleet(t, harness.Options{Executable: harness.FindReleaseBinary(t, format.V2)})
 	store := f.connectClient(f.addUser("warehouse", stockGrant), "hq")
 	require.NoError(t, f.appendEvent(f.NewClient("hq"), "hq/order/1"))
 	for prefix, expected := range map[string]api.Code{"hq/": api.CodePermissionDenied, "hq/stock/": ""} {

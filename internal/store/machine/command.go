@@ -48,6 +48,7 @@ func isAppendCommand(command []byte) bool {
 const (
 	firstV2Command = commandDiskState + 1
 	firstV3Command = commandFloor + 1
+	firstV4Command = commandRoleChange + 1
 )
 
 // CheckCommandFormat refuses command if a member of the realm might be unable to apply it.
@@ -78,6 +79,8 @@ func selectAppendKind(appends []api.StreamAppend) byte {
 // FindCommandFormat returns the lowest format version whose nodes can apply command.
 func FindCommandFormat(command []byte) format.Version {
 	switch {
+	case command[0] >= firstV4Command:
+		return format.V4
 	case command[0] >= firstV3Command:
 		return format.V3
 	case command[0] >= firstV2Command:
