@@ -40,7 +40,7 @@ func startSourceFleet(t *testing.T, prepare func(*harness.Fleet)) sourceFleet {
 	t.Parallel()
 	local := restoreFleet{harness.Start(t, harness.Options{Shape: harness.Shape{Sites: 2, Nodes: 1, HQNodes: 3, Workers: 1}}), t}
 	prepare(local.Fleet)
-	local.WaitForFormat("hq", format.V3)
+	local.WaitForFormat("hq", format.Newest)
 	jobFile := filepath.Join(t.TempDir(), "jobs.yaml")
 	require.NoError(t, os.WriteFile(jobFile, fmt.Appendf(nil, fleetTotalJobFile, harness.BuildBinary(t)), 0o600))
 	local.requireSuccess("hq", "job", "apply", jobFile)
@@ -190,7 +190,7 @@ func TestJobsOfTheReleaseStayCurrentAndGainNewKeysRealmByRealm(t *testing.T) {
 	}), t}
 	upgradeRealm := func(realm string) {
 		local.ReplaceBinary(harness.BuildBinary(t), realm+"-1", realm+"-worker-1")
-		local.WaitForFormat(realm, format.V3)
+		local.WaitForFormat(realm, format.Newest)
 	}
 	hq, site := connectBuilds(t, local.Fleet, "hq"), connectBuilds(t, local.Fleet, "site-01")
 	plain := api.Job{Name: "plain", Partition: "plain", Command: []string{"true"}, Realms: []string{"site-*"}}

@@ -29,7 +29,7 @@ type outputFleet struct {
 
 func startOutputFleet(t *testing.T, shape harness.Shape) outputFleet {
 	f := outputFleet{t, harness.Start(t, harness.Options{Shape: shape, HQExports: []string{}})}
-	f.WaitForFormat(fleet.HQ, format.V3)
+	f.WaitForFormat(fleet.HQ, format.Newest)
 	return f
 }
 
@@ -138,7 +138,7 @@ func TestLargeOutputSurvivesANodeAndIsRebuiltWhenLost(t *testing.T) {
 func TestSiteFetchesADeclaredDirectoryAheadAndBuildsWhileCutOff(t *testing.T) {
 	t.Parallel()
 	f := startOutputFleet(t, harness.Shape{Sites: 1, Nodes: 3, HQNodes: 1, Workers: 1})
-	f.WaitForFormat(outputSite, format.V3)
+	f.WaitForFormat(outputSite, format.Newest)
 	const modelScript = `mkdir -p "$REALMLOG_OUTPUT/layers"; cd "$REALMLOG_OUTPUT"; head -c 1200000 /dev/urandom > layers/0; sha256sum layers/0 > sums`
 	forecast := newOutputJob("forecast", `cd "$REALMLOG_INPUT_DIR/hq/model"; sha256sum -c sums; cp -r . "$REALMLOG_OUTPUT"`, "@hq/model")
 	forecast.Realms = []string{outputSite}
