@@ -163,10 +163,14 @@ func (f *forwarder) sendRequest(ctx context.Context, node string, request plan.F
 	defer cancel()
 	watch := time.AfterFunc(lostRouteTimeout/2, func() { f.cancelWithoutRoute(ctx, cancel, node, request.Link) })
 	defer watch.Stop()
-	if node != f.config.Node {
-		if version := f.store.FormatVersion(); version < format.V3 && api.HasSkippingPart(request.Appends) {
+	if api.HasSkippingPart(request.Appends) {
+		if version, err := f.store.ConfirmFormatVersion(ctx, format.V3); err != nil {
+			return forwardResponse{Error: api.AsError(err, api.CodeUnavailable)}
+		} else if version < format.V3 {
 			return refuseSkipping(f.config.Realm, version)
 		}
+	}
+	if node != f.config.Node {
 		message, err = f.peers.callPeer(ctx, node, kindForward, request.Encode(f.store.FormatVersion()), maxForwardMessageBytes)
 	} else if carried := f.links.findLink(request.Link); carried != nil {
 		if carried.Format < format.V3 && api.HasSkippingPart(request.Appends) {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -300,18 +301,9 @@ func (s *Store) Append(appends []api.StreamAppend, done api.AppendCallback) {
 // AppendAll validates and proposes independent appends to streams of this realm, and passes each
 // outcome to done, perhaps before it returns. It may overwrite the items of requests, and does not keep them.
 func (s *Store) AppendAll(requests []event.AppendRequest, done event.OutcomeHandler) {
-	requests = event.FilterRequests(requests, done, func(appends []api.StreamAppend) error {
-		if err := machine.ValidateAppend(s.config.Realm, appends); err != nil {
-			return err
-		}
-		if err := s.machine.View().CheckExpectedHistories(appends); err != nil {
-			return err
-		}
-		if err := s.machine.View().CheckAppendFormat(appends); err != nil {
-			return err
-		}
-		return s.reserve.CheckAdmission()
-	})
+	requests = event.FilterRequests(requests, done, func(appends []api.StreamAppend) error { return machine.ValidateAppend(s.config.Realm, appends) })
+	requests = slices.DeleteFunc(requests, func(request event.AppendRequest) bool { return s.refuseByAppliedState(request, done) })
+	requests = event.FilterRequests(requests, done, func([]api.StreamAppend) error { return s.reserve.CheckAdmission() })
 	if len(requests) > 0 {
 		s.consensus.Propose(machine.NewAppendProposals(requests, done)...)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/kolvana/realmlog/internal/base/bufferpool"
 	"github.com/kolvana/realmlog/internal/budget"
 	"github.com/kolvana/realmlog/internal/event/eventtable"
+	"github.com/kolvana/realmlog/internal/log/history"
 	"github.com/kolvana/realmlog/internal/server/service"
 )
 
@@ -22,6 +23,9 @@ const maxPendingBatches = 6
 func (h *handler) serveArrow(writer http.ResponseWriter, request *http.Request, parameters *query, selection api.ReadEventsRequest) error {
 	if err := requireChunkedEncoding(request); err != nil {
 		return err
+	}
+	if selection.Realm == "" && selection.After != 0 && history.IsSpecific(selection.History) && !selection.Priority {
+		moveTokenToCursor(&selection)
 	}
 	maxEvents := selection.Limit
 	selection.Limit = min(maxEvents, api.MaxPageEvents)

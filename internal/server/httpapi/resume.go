@@ -76,7 +76,25 @@ func (s *streamSubscription) resumeAfter(id lastEventID) {
 }
 
 func (s *replaySubscription) resumeAfter(id lastEventID) {
-	s.After, s.History, s.Token = api.Cursor(id.number), id.history, id.token
+	s.After, s.History = api.Cursor(id.number), id.history
+	if s.Realm != "" {
+		s.Token = id.token
+		return
+	}
+	moveTokenToCursor(&s.ReadEventsRequest)
+}
+
+// moveTokenToCursor makes a replay of the merged order that began at request.Token continue at request.After. The token can have points
+// beyond that cursor, if it is of another order, so they are kept. A token that cannot be decoded is left for the read to refuse.
+func moveTokenToCursor(request *api.ReadEventsRequest) {
+	token, err := history.DecodeAnyToken(request.Token)
+	switch {
+	case err != nil:
+	case len(token.Points) == 0 || token.IsBare && token.Realm == "":
+		request.Token = ""
+	default:
+		request.Token = (&history.Token{Points: token.Points, History: request.History, Cursor: request.After, IsCompact: true}).Encode()
+	}
 }
 
 // readEventsAfterToken is readEvents with the token in body, because a full token of thousands of origins exceeds the limits on a URL.

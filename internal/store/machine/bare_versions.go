@@ -98,7 +98,7 @@ func (v *View) CheckBareRead(request *api.ReadStreamRequest, lastVersion api.Ver
 }
 
 // CheckExpectedHistories returns an error if the expected version of a part of appends names a lost event, or may name one.
-// The lineage is the same in every view of a bootstrapped realm, and an acceptance stays, so the check need not be part of the command.
+// A role keeps its lineage, and an acceptance stays, so the check need not be part of the command. A refusal holds only in a current view.
 func (v *View) CheckExpectedHistories(appends []api.StreamAppend) error {
 	for index := range appends {
 		if err := v.checkExpectedHistory(&appends[index]); err != nil {

@@ -27,7 +27,12 @@ type sharedPrefix struct {
 	archive string
 }
 
+// findSharedPrefixOf fails with ErrMirrorBehind while found has replaced another log, and this node has none of the
+// events in which they differ. Its lineage then still ends with the replaced history, so every point is undecided.
 func (v *View) findSharedPrefixOf(found *source, id api.HistoryID) (sharedPrefix, error) {
+	if found.number > 0 && found.readable <= found.base && found.committed > found.base {
+		return sharedPrefix{}, found.newBehindError()
+	}
 	lineage, err := v.loadReaderLineage(found, found.readable)
 	shared := sharedPrefix{realm: found.realm, history: id, end: lineage.FindEnd(id)}
 	isInLog := shared.end > 0

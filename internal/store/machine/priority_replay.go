@@ -119,9 +119,11 @@ func (r *priorityReplay) readMirrors() error {
 	if err != nil {
 		return err
 	}
+	received := r.points
 	if r.points, err = history.DecodeToken(merged.Token); err != nil {
 		return err
 	}
+	r.rewindReservedPoints(received, merged.Events)
 	r.page = api.EventPage{End: merged.End, UnverifiedOrigins: slices.DeleteFunc(merged.UnverifiedOrigins, r.isPointInChain)}
 	for _, mirrored := range merged.Events {
 		if !priority.IsReserved(mirrored.Stream) {
@@ -143,6 +145,26 @@ func (r *priorityReplay) readMirrors() error {
 	}
 	r.page.End = false
 	return nil
+}
+
+// rewindReservedPoints moves each point that names a reserved event of events back to the last event that the reader receives.
+// No chain has a reserved event, so a lagging node would take it for lost. The parameter received has the points before events.
+func (r *priorityReplay) rewindReservedPoints(received history.Token, events []api.Event) {
+	endsWithReserved := map[string]bool{}
+	for index := range events {
+		point := history.NewPoint(&events[index])
+		endsWithReserved[point.Realm] = priority.IsReserved(events[index].Stream)
+		if !endsWithReserved[point.Realm] {
+			received.AdvanceTo(point)
+		}
+	}
+	for index, point := range r.points.Points {
+		// The position of a point with a holder is not that of its event, and a filtered copy has no chain.
+		if endsWithReserved[point.Realm] && point.Holder == 0 {
+			r.points.Points[index] = received.FindPoint(point.Realm)
+		}
+	}
+	r.points.Points = slices.DeleteFunc(r.points.Points, func(point history.Point) bool { return point.Position == 0 })
 }
 
 func (r *priorityReplay) isPointInChain(origin string) bool {

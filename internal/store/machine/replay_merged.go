@@ -154,6 +154,9 @@ func (r *mergedReplay) checkPoints() error {
 		}
 		err := r.view.checkPoint(&prefix.found, point, r.request.Stale)
 		if err == nil {
+			err = r.checkSkippedEventsAreReadable(&prefix.found, point)
+		}
+		if err == nil {
 			err = r.view.bindPoint(&r.token, &prefix.found, point)
 		}
 		if err != nil {
@@ -161,6 +164,20 @@ func (r *mergedReplay) checkPoints() error {
 		}
 	}
 	return nil
+}
+
+// checkSkippedEventsAreReadable fails with ErrMirrorBehind if point makes the replay skip merged events that this node cannot read.
+// They may be of another history, and every later cursor would claim them. A stale page ends before such events.
+func (r *mergedReplay) checkSkippedEventsAreReadable(found *source, point history.Point) error {
+	skippedEnd := min(point.Position, found.committed)
+	if r.request.Stale || skippedEnd <= found.readable || !r.request.Filter.SelectsRealm(point.Realm) {
+		return nil
+	}
+	counts, err := r.order.CountsAt(min(r.request.After, r.order.End()))
+	if err == nil && skippedEnd > r.findImpliedPosition(point.Realm, counts) {
+		return found.newBehindError()
+	}
+	return err
 }
 
 // listUnverifiedPoints opens the log of each point that no cached lineage confirms.
