@@ -22,6 +22,12 @@ func (s *Store) CommitDeletionFence(ctx context.Context) error {
 	return s.commit(ctx, machine.EncodeDeletionFence())
 }
 
+// MeasureSpareBytes returns the current free disk space above the reserve.
+func (s *Store) MeasureSpareBytes() uint64 {
+	s.reserve.CheckFreeSpace()
+	return s.reserve.CountSpareBytes()
+}
+
 // Machine returns the state machine, for the copying and deleting of segments.
 func (s *Store) Machine() *Machine { return s.machine }
 

@@ -26,6 +26,7 @@ const (
 // relocateSegments takes over segments from other nodes, and deletes those that others have taken over.
 func (s *Set) relocateSegments(ctx context.Context) {
 	relocator, warning := &replica.Relocator{Machine: s.store.Machine()}, rate.Sometimes{Interval: time.Minute}
+	relocator.MeasureSpareBytes = s.store.MeasureSpareBytes
 	deletion := rate.Sometimes{Interval: deletionInterval}
 	for ctx.Err() == nil && s.config.ViewChanged.WaitUntil(ctx, s.hasPlacedMirrors) == nil {
 		s.forgetRemovedNodes(ctx)
@@ -76,7 +77,7 @@ func (s *Set) drainMember(ctx context.Context, name string) error {
 	defer cancel()
 	isDraining := func() bool { return slices.Contains(s.store.View().DrainingNodes(), name) }
 	if s.config.ViewChanged.WaitUntil(ctx, func() bool { return s.store.View().CountSegments(name) == 0 || !isDraining() }) != nil {
-		return api.Errorf(api.CodeFailedPrecondition, "member %q was not removed yet: other nodes are still copying %d of its segments; repeat the request later",
+		return api.Errorf(api.CodeFailedPrecondition, "member %q was not removed yet: other nodes are still copying %d of its segments, or lack the disk space for them; repeat the request later",
 			name, s.store.View().CountSegments(name))
 	}
 	if s.store.View().CountSegments(name) > 0 {

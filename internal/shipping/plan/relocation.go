@@ -2,12 +2,14 @@ package plan
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/log/placement"
 )
 
@@ -19,6 +21,8 @@ const (
 	maxRelocatedEvents = 1 << 22
 	// A node takes events from one that holds defaultMinImbalanceEvents more than itself, and a fifth more.
 	defaultMinImbalanceEvents = 1 << 15
+	// minKeptBytes is the space above its reserve that no relocation takes from a node. It exceeds the largest file of a segment.
+	minKeptBytes = 64 << 20
 )
 
 // PlacedLog is a mirror or an archive, for a RelocationPlanner.
@@ -33,15 +37,29 @@ type RelocationChoice struct {
 	Segment   placement.Segment
 	MaxEvents api.Position
 	Nodes     placement.Copyset
+	// IsOutOfSpace limits the relocation to the leading events that the node has already copied.
+	IsOutOfSpace bool
 }
 
 // RelocationPlanner chooses the segments that its node takes over: first those of nodes that
-// are lost, drained or removed, and then, while all is well, a share of those of fuller nodes.
+// are lost, drained, removed or out of disk space, and then, while all is well, a share of those of fuller nodes.
 // Each node decides for itself. If several copy the same events, only one relocation commits.
+//
+// Invariant: no relocation fills a disk. While segments have to leave their nodes, a node keeps a quarter of the
+// space that it had at the start for new events. A segment that fits nowhere keeps its remaining copies.
 type RelocationPlanner struct {
 	// LostNodeTimeout and MinImbalanceEvents are 0 for their defaults.
 	LostNodeTimeout    time.Duration
 	MinImbalanceEvents api.Position
+	// MeasureSpareBytes returns the current free space of this node above its reserve. If it is nil, the space is unlimited.
+	MeasureSpareBytes func() uint64
+
+	// keptBytes is the space that this node keeps, or 0 while no segment has to leave a node.
+	keptBytes uint64
+	// startedAfter is the start of the segment that this node is taking over. It finishes that one even if another node has since more space.
+	startedAfter *event.Mark
+	// fullSince has the time from which each node with a full disk has been so.
+	fullSince map[string]time.Time
 
 	now     time.Time
 	view    *View
@@ -56,24 +74,33 @@ func (p *RelocationPlanner) Choose(now time.Time, view *View, members []api.Memb
 		return RelocationChoice{}, false
 	}
 	var movable []RelocationChoice
-	loads := map[string]api.Position{}
+	loads, spareBytes, hasDonor := map[string]api.Position{}, uint64(math.MaxUint64), false
+	if p.MeasureSpareBytes != nil {
+		spareBytes = p.MeasureSpareBytes()
+	}
 	for logIndex, log := range logs {
+		hasBacklog := p.hasBacklog(log)
 		for _, segment := range log.Placement.ListSegments(log.Watermark) {
 			choice := RelocationChoice{LogIndex: logIndex, Segment: segment, MaxEvents: maxRelocatedEvents}
 			isFinal := segment.IsSealed || log.IsArchive
-			choice.Nodes, found = p.replaceLeavingNode(segment, log.Placement.Target().Nodes)
-			if found && isFinal && p.hasReachableNode(segment) {
-				return choice, true
+			if donor, isDue := p.findDonor(segment); isDue && isFinal && p.hasReachableNode(segment) {
+				hasDonor, p.keptBytes = true, cmp.Or(p.keptBytes, max(minKeptBytes, spareBytes/4))
+				if choice.Nodes, found = p.replaceDonor(segment, donor, log.Placement.Target().Nodes); found && p.admitTakeover(&choice, spareBytes) {
+					return choice, true
+				}
 			}
 			for _, node := range segment.Nodes {
 				loads[node] += segment.CountEvents()
 			}
-			if segment.IsSealed || len(segment.Nodes) > 0 && log.Placement.Next == nil {
+			if !hasBacklog && (segment.IsSealed || len(segment.Nodes) > 0 && log.Placement.Next == nil) {
 				movable = append(movable, choice)
 			}
 		}
 	}
-	if !p.canRebalance(leader, logs) {
+	if p.startedAfter = nil; !hasDonor {
+		p.keptBytes = 0
+	}
+	if spareBytes <= max(minKeptBytes, p.keptBytes) || !p.canRebalance(leader, logs) {
 		return RelocationChoice{}, false
 	}
 	slices.SortFunc(movable, func(a, b RelocationChoice) int {
@@ -87,9 +114,28 @@ func (p *RelocationPlanner) Choose(now time.Time, view *View, members []api.Memb
 	return RelocationChoice{}, false
 }
 
+// admitTakeover reports whether this node has the space to continue choice, or must commit what it has copied of it.
+func (p *RelocationPlanner) admitTakeover(choice *RelocationChoice, spareBytes uint64) bool {
+	if spareBytes > p.keptBytes {
+		p.startedAfter = &choice.Segment.After
+		return true
+	}
+	if choice.IsOutOfSpace = p.hasStarted(choice.Segment); choice.IsOutOfSpace {
+		p.startedAfter = nil
+	}
+	return choice.IsOutOfSpace
+}
+
+func (p *RelocationPlanner) hasStarted(segment placement.Segment) bool {
+	return p.startedAfter != nil && *p.startedAfter == segment.After
+}
+
 func (p *RelocationPlanner) observe(now time.Time, view *View, members []api.Member) {
-	seenAt := make(map[string]time.Time, len(members))
+	seenAt, fullSince := make(map[string]time.Time, len(members)), map[string]time.Time{}
 	for _, member := range members {
+		if report := view.FindReport(member.Name); report != nil && report.IsFull {
+			fullSince[member.Name] = cmp.Or(p.fullSince[member.Name], now)
+		}
 		previous, isKnown := p.seenAt[member.Name]
 		if !isKnown || !view.Local.HasQuorum || !view.IsImpaired(member.Name) || view.isHeardOnlyByPeers(member.Name) ||
 			hasAppliedEntries(p.view.FindReport(member.Name), view.FindReport(member.Name)) {
@@ -97,7 +143,7 @@ func (p *RelocationPlanner) observe(now time.Time, view *View, members []api.Mem
 		}
 		seenAt[member.Name] = previous
 	}
-	p.now, p.view, p.members, p.seenAt = now, view, members, seenAt
+	p.now, p.view, p.members, p.seenAt, p.fullSince = now, view, members, seenAt, fullSince
 }
 
 // IsImpaired reports whether the segments of node may be unreadable: it is unreachable, lacks a quorum, lags or has a stalled disk.
@@ -134,26 +180,44 @@ func hashPair(name string, segment placement.Segment) uint64 {
 	return xxh3.HashStringSeed(name, xxh3.Hash(segment.After.Hash[:]))
 }
 
-// replaceLeavingNode returns the next nodes of segment, if all nodes rank this one first as a replacement.
-// They prefer the nodes of target, the newest segment of the mirror, so that a read asks few nodes.
-func (p *RelocationPlanner) replaceLeavingNode(segment placement.Segment, target placement.Copyset) (nodes placement.Copyset, found bool) {
-	local, leavingIndex := p.view.Local.Node, slices.IndexFunc(segment.Nodes, p.isLeaving)
-	if leavingIndex < 0 {
-		return nil, false
+// findDonor returns the node that segment has to leave: one that is leaving, or else one whose disk has stayed full.
+func (p *RelocationPlanner) findDonor(segment placement.Segment) (donor string, isDue bool) {
+	index := slices.IndexFunc(segment.Nodes, p.isLeaving)
+	if index < 0 && len(p.members) > placement.CopyCount {
+		index = slices.IndexFunc(segment.Nodes, func(node string) bool {
+			since, isFull := p.fullSince[node]
+			return isFull && p.now.Sub(since) > cmp.Or(p.LostNodeTimeout, DefaultLostNodeTimeout)
+		})
 	}
+	if index < 0 {
+		return "", false
+	}
+	return segment.Nodes[index], true
+}
+
+// replaceDonor returns the next nodes of segment, if all nodes rank this one first as a replacement. They consider the nodes with at least
+// half of the most free space. Of those they prefer the nodes of target, the newest segment of the mirror, so that a read asks few nodes.
+func (p *RelocationPlanner) replaceDonor(segment placement.Segment, donor string, target placement.Copyset) (nodes placement.Copyset, found bool) {
+	local := p.view.Local.Node
 	if !slices.ContainsFunc(p.members, func(member api.Member) bool { return !segment.Nodes.Includes(member.Name) }) {
 		return nil, len(p.members) < placement.CopyCount
 	}
-	var candidates []string
+	var candidates []*Report
+	var maxFreeBytes uint64
 	for _, member := range p.members {
 		if report := p.view.FindReport(member.Name); report != nil && report.HasQuorum && !report.IsFull && !p.isLeaving(member.Name) && !segment.Nodes.Includes(member.Name) {
-			candidates = append(candidates, member.Name)
+			candidates, maxFreeBytes = append(candidates, report), max(maxFreeBytes, report.Load.FreeBytes)
 		}
 	}
-	found = len(candidates) > 0 && local == slices.MaxFunc(candidates, func(a, b string) int {
-		return cmp.Or(compareBools(target.Includes(a), target.Includes(b)), cmp.Compare(hashPair(a, segment), hashPair(b, segment)))
+	// The copies of a full node are intact, so they move only to a node that has clearly more room.
+	if len(candidates) == 0 || !p.isLeaving(donor) && maxFreeBytes <= 2*minKeptBytes {
+		return nil, false
+	}
+	best := slices.MaxFunc(candidates, func(a, b *Report) int {
+		return cmp.Or(compareBools(a.Load.FreeBytes >= maxFreeBytes/2, b.Load.FreeBytes >= maxFreeBytes/2),
+			compareBools(target.Includes(a.Node), target.Includes(b.Node)), cmp.Compare(hashPair(a.Node, segment), hashPair(b.Node, segment)))
 	})
-	return segment.Nodes.Replace(segment.Nodes[leavingIndex], local), found
+	return segment.Nodes.Replace(donor, local), best.Node == local || p.hasStarted(segment) && !segment.Nodes.Includes(local)
 }
 
 func (p *RelocationPlanner) listVoters() (voters []string) {
@@ -171,13 +235,16 @@ func (p *RelocationPlanner) isSpared(node string) bool {
 	return len(p.members)-len(voters) >= max(len(voters), placement.CopyCount) && slices.Contains(voters, node)
 }
 
-// canRebalance is false on a node that should get no segments, and while the realm lacks a node or receives a backlog.
+// canRebalance is false on a node that should get no segments, and while the realm lacks a node or a backlog keeps one busy.
 func (p *RelocationPlanner) canRebalance(leader string, logs []PlacedLog) bool {
 	local := p.view.Local
+	isBusy := func(report *Report) bool { return report.Load.UsedMillicores >= 1000*minMeasuredCores }
 	return local.Eligible && local.Node != leader && !p.isSpared(local.Node) && len(p.members) > placement.CopyCount && len(local.Unreachable) == 0 && p.hasSpace() &&
-		!slices.ContainsFunc(logs, func(log PlacedLog) bool {
-			return !log.IsArchive && p.view.FindOfferedEnd(log.Realm) > log.Watermark.Position+minBacklogEvents
-		})
+		(!slices.ContainsFunc(p.view.Reports, isBusy) || !slices.ContainsFunc(logs, p.hasBacklog))
+}
+
+func (p *RelocationPlanner) hasBacklog(log PlacedLog) bool {
+	return !log.IsArchive && p.view.FindOfferedEnd(log.Realm) > log.Watermark.Position+minBacklogEvents
 }
 
 // hasSpace is false if this node has less than half the free disk space of the median node that takes segments.

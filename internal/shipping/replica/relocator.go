@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"log/slog"
 	"slices"
 	"time"
 
@@ -30,6 +31,14 @@ func (r *Relocator) CopyNextFile(now time.Time, view *plan.View, status *core.St
 		return nil, false, nil
 	}
 	history := histories[choice.LogIndex]
+	if choice.IsOutOfSpace {
+		slog.Warn("this node takes over no more segments, because it keeps its remaining disk space for new events; free space or add a node")
+		copiedCount, err := r.Machine.CountLocalEvents(history, choice.Segment)
+		if err != nil {
+			return nil, false, err
+		}
+		choice.MaxEvents = min(choice.MaxEvents, copiedCount)
+	}
 	moved, err := r.Machine.CutSegment(history, choice.Segment, choice.MaxEvents)
 	if err != nil || moved.CountEvents() == 0 && moved.End != choice.Segment.End {
 		return nil, false, err

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/log/eventlog"
 	"github.com/kolvana/realmlog/internal/log/indexedlog"
@@ -66,6 +67,21 @@ func (m *Machine) ListMissingSegments(history *History) ([]placement.Segment, er
 		return nil, err
 	}
 	return m.listMissingSegments(history, log), nil
+}
+
+// CountLocalEvents returns how many leading events of segment this node stores.
+func (m *Machine) CountLocalEvents(history *History, segment placement.Segment) (api.Position, error) {
+	log, err := m.OpenHistory(history)
+	if err != nil {
+		return 0, err
+	}
+	end := min(log.End(), segment.End.Position)
+	for _, absent := range log.ListAbsent() {
+		if absent.Last > segment.After.Position {
+			end = min(end, absent.First-1)
+		}
+	}
+	return end - min(end, segment.After.Position), nil
 }
 
 // FillSegment copies, verifies and syncs the next file of a segment that is sealed
