@@ -82,9 +82,15 @@ func selectHeader(rows []row) (row, error) {
 	if slices.ContainsFunc(last.cells, isValue) {
 		return last, nil
 	}
-	candidates := slices.DeleteFunc(slices.Clone(rows), func(other row) bool {
-		return len(other.cells) != len(last.cells) || slices.ContainsFunc(other.cells, isValue)
-	})
+	// No row with a value lies between a header and its units.
+	var candidates []row
+	for _, other := range rows {
+		if slices.ContainsFunc(other.cells, isValue) {
+			candidates = nil
+		} else if len(other.cells) == len(last.cells) {
+			candidates = append(candidates, other)
+		}
+	}
 	widest := slices.MaxFunc(candidates, func(first, second row) int { return first.countFilledCells() - second.countFilledCells() })
 	candidates = slices.DeleteFunc(candidates, func(other row) bool { return other.countFilledCells() < widest.countFilledCells() })
 	if named := slices.DeleteFunc(slices.Clone(candidates), row.hasUnitSymbol); len(named) > 0 {
@@ -165,13 +171,25 @@ func (t *table) checkRow(next row, rows rowReader) error {
 	}
 	var err error
 	if !t.options.Verbatim {
-		err = t.checkUnits(next)
+		err = cmp.Or(checkMergedRows(next, rows.Comma), t.checkUnits(next))
 		if cause := t.findNonDataCause(next); err == nil && cause != "" {
 			err = next.refuse("%s; pass --skip-lines %d to omit it, or --verbatim to store every row", cause, next.lineNumber)
 		}
 	}
 	t.rowCount++
 	return err
+}
+
+// checkMergedRows refuses a row with a quoted cell whose lines would each be a whole row if its quotes were text, such as ditto marks.
+func checkMergedRows(next row, delimiter rune) error {
+	for _, cell := range next.cells {
+		lineEndCount := strings.Count(cell, "\n")
+		if lineEndCount > 0 && len(next.cells) > 1 && strings.Count(cell, string(delimiter)) == lineEndCount*(len(next.cells)-1) {
+			return next.refuse(`a quote starts a cell that ends in line %d, although each of these lines has all columns; `+
+				`write a cell that is one quote as """", or pass --verbatim if these lines are one row`, next.lineNumber+lineEndCount)
+		}
+	}
+	return nil
 }
 
 // checkColumns refuses a row whose cells do not match the names.

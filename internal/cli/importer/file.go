@@ -44,12 +44,8 @@ func (f *inputFile) newPass(options *Options, selectRecord func(*record) bool) p
 // importFile appends nothing unless every line is valid and no line with a source ID contradicts a stored one.
 func importFile(ctx context.Context, sink *sink, file *inputFile) error {
 	options := sink.options
-	finishedLines := &finishedLineReader{input: file.content, format: options.Format}
-	var input io.Reader = file.content
-	if options.Overlap == OverlapSkip || isOpenForWriting(file.content) {
-		input = finishedLines
-	}
-	lines, parts, err := validateFile(ctx, sink, file, io.TeeReader(input, &file.checksums))
+	finishedLines := &finishedLineReader{input: file.content, format: options.Format, isGrowing: options.Overlap == OverlapSkip}
+	lines, parts, err := validateFile(ctx, sink, file, io.TeeReader(finishedLines, &file.checksums))
 	if err != nil {
 		return err
 	}
@@ -83,7 +79,7 @@ func importFile(ctx context.Context, sink *sink, file *inputFile) error {
 		// The lines of parts were read verbatim, which can give another count than the first pass.
 		sink.summary.TotalCount = sink.summary.AppendedCount + sink.summary.DuplicateCount + sink.summary.ExpiredCount
 	}
-	if finishedLines.hasUnfinishedLine() {
+	if finishedLines.hasUnfinishedLine {
 		return errUnfinishedLine
 	}
 	return nil

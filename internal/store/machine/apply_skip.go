@@ -35,7 +35,7 @@ func (b *batch) evaluateSkippingAppend(result *outcome) error {
 		skipped[index] = stored
 		removeSkippedEvents(&b.appends[index], &b.streams[index], stored)
 	}
-	if err := b.evaluateRemainder(result); err != nil {
+	if err := b.evaluateRemainder(result, findLastPosition(skipped)); err != nil {
 		return err
 	}
 	for index := range result.results {
@@ -93,13 +93,26 @@ func removeSkippedEvents(part *api.StreamAppend, current *streamState, skipped [
 	current.lookups = lookups
 }
 
-// evaluateRemainder treats an append whose events were all skipped as a retry, so its conditions do not apply.
-func (b *batch) evaluateRemainder(result *outcome) error {
+func findLastPosition(skipped [][]*api.Event) (last api.Position) {
+	for _, stored := range slices.Concat(skipped...) {
+		if stored != nil {
+			last = max(last, stored.Position)
+		}
+	}
+	return last
+}
+
+// evaluateRemainder treats an append whose events were all skipped as a retry, so its conditions do not apply,
+// and its results have the versions as of originalEnd, the position of the last skipped event.
+func (b *batch) evaluateRemainder(result *outcome, originalEnd api.Position) error {
 	if slices.ContainsFunc(b.appends, func(part api.StreamAppend) bool { return len(part.Events) > 0 }) {
 		return b.checkAndAddAppend(result)
 	}
 	for index := range b.appends {
-		version := b.streams[index].Version
+		version, err := b.findVersionAt(b.appends[index].Stream, originalEnd)
+		if err != nil {
+			return err
+		}
 		result.results = append(result.results, api.AppendResult{Stream: b.appends[index].Stream, FirstVersion: version, LastVersion: version, Duplicate: true})
 	}
 	return nil

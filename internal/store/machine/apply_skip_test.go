@@ -7,6 +7,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/store/machine"
+	"github.com/kolvana/realmlog/internal/store/machine/machinetest"
 )
 
 func TestSkippingAppendWithADeletedEventIsRefusedAndStoresNothing(t *testing.T) {
@@ -19,4 +20,17 @@ func TestSkippingAppendWithADeletedEventIsRefusedAndStoresNothing(t *testing.T) 
 	deleteEverything(t, node)
 	require.Equal(t, api.CodeEventIDExpired, api.CodeOf(node.Commit(command)[0].Err))
 	require.Empty(t, tryAppend(node, "site/a", "new", false))
+}
+
+func TestRetryOfASkippingAppendReportsTheOriginalVersionOfACheckedStream(t *testing.T) {
+	node := machinetest.NewRealm(t, "site", 0)
+	node.Commit(machine.EncodeAppend(machinetest.NewAppend("site/checked", "first")))
+	appends := append(machinetest.NewAppend("site/a", "skipping"), api.StreamAppend{Stream: "site/checked", ExpectedVersion: 0})
+	appends[0].SkipDuplicates = true
+	require.NoError(t, node.Commit(machine.EncodeAppend(appends))[0].Err)
+	node.Commit(machine.EncodeAppend(machinetest.NewAppend("site/checked", "second")))
+
+	retry := node.Commit(machine.EncodeAppend(appends))[0]
+	require.NoError(t, retry.Err)
+	require.EqualValues(t, 0, retry.Results[1].LastVersion)
 }

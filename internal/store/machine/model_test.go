@@ -206,5 +206,24 @@ func (m *model) applySkippingAppend(appends []api.StreamAppend, now time.Time) (
 			result.Duplicate = result.Duplicate && stored.Position <= previousEnd
 		}
 	}
+	if hasEvents || !api.HasSkippingPart(appends) {
+		return results, refusal
+	}
+	// A retry reports each checked stream as of its last event.
+	var originalEnd api.Position
+	for _, result := range results {
+		originalEnd = max(originalEnd, result.Position)
+	}
+	for index := range results {
+		if result := &results[index]; len(appends[index].Events) == 0 {
+			result.LastVersion = api.NoStream
+			for _, stored := range m.logs[ownRealm][:originalEnd] {
+				if stored.Stream == result.Stream {
+					result.LastVersion = stored.Version
+				}
+			}
+			result.FirstVersion = result.LastVersion
+		}
+	}
 	return results, refusal
 }
