@@ -60,6 +60,8 @@ type Revocation struct {
 type RevocationList struct {
 	Revocations []Revocation `json:"revocations"`
 	Next        string       `json:"next,omitempty"`
+	// ConfirmedRealms have confirmed to the answering node that they have saved its revocations, users and link settings. Only the first page has them.
+	ConfirmedRealms []string `json:"confirmed_realms,omitempty"`
 }
 
 // AddUserRequest adds a user, who logs in with Token, with Password, or with a certificate that is issued later.

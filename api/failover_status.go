@@ -4,6 +4,8 @@ package api
 type FailoverStatus struct {
 	// IsStandby is false at the primary.
 	IsStandby bool `json:"standby"`
+	// OtherRealm is the name of the pair that the other data centre serves.
+	OtherRealm string `json:"other_realm,omitempty"`
 	// IsLinked is true while the primary and the standby have a link.
 	IsLinked bool `json:"linked"`
 	// LagSeconds is the time since the standby last had everything that the primary had reported, or since this node started.

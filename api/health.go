@@ -50,6 +50,8 @@ type NodeHealth struct {
 	DiskSlow      bool   `json:"disk_slow,omitempty"`
 	// Damaged is true while the node has data that its peers have not replaced, or discarded appends.
 	Damaged bool `json:"damaged,omitempty"`
+	// Problems is what the node has found wrong with its certificates or its enrollment.
+	Problems []HealthProblem `json:"problems,omitempty"`
 }
 
 // BuildHealth counts the workers and the problems of a realm's builds.

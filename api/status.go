@@ -51,6 +51,8 @@ type Status struct {
 	User string `json:"user,omitempty"`
 	// ReadPrefixes are those that the calling user may read. They are omitted if it may read every stream, or none.
 	ReadPrefixes []string `json:"read_prefixes,omitempty"`
+	// Problems is as in NodeHealth.
+	Problems []HealthProblem `json:"problems,omitempty"`
 	// Clock is zero in the status of a node that supports only format version 1.
 	Clock ClockStatus `json:"clock,omitzero"`
 	// Storage is measured in the background, so it is some seconds old.
@@ -183,3 +185,6 @@ type LinkStatus struct {
 	// RejectsHistory is true while Realm answers but takes no local events, because it mirrors another history of the local realm.
 	RejectsHistory bool `json:"rejects_history,omitempty"`
 }
+
+// CanServe reports whether the node is ready and knows a leader, without which it refuses appends and default reads.
+func (s Status) CanServe() bool { return s.Ready && s.Leader != "" }

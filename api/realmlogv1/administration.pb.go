@@ -219,11 +219,13 @@ func (x *Revocation) GetTime() *timestamppb.Timestamp {
 }
 
 type RevocationList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Revocations   []*Revocation          `protobuf:"bytes,1,rep,name=revocations,proto3" json:"revocations,omitempty"`
-	Next          string                 `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Revocations []*Revocation          `protobuf:"bytes,1,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	Next        string                 `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	// The realms that have confirmed to the answering node that they have saved its revocations, users and link settings. Only the first page has them.
+	ConfirmedRealms []string `protobuf:"bytes,3,rep,name=confirmed_realms,json=confirmedRealms,proto3" json:"confirmed_realms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RevocationList) Reset() {
@@ -268,6 +270,13 @@ func (x *RevocationList) GetNext() string {
 		return x.Next
 	}
 	return ""
+}
+
+func (x *RevocationList) GetConfirmedRealms() []string {
+	if x != nil {
+		return x.ConfirmedRealms
+	}
+	return nil
 }
 
 type AddUserRequest struct {
@@ -749,10 +758,11 @@ const file_realmlogv1_administration_proto_rawDesc = "" +
 	"\x05realm\x18\x01 \x01(\tR\x05realm\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06serial\x18\x03 \x01(\tR\x06serial\x12.\n" +
-	"\x04time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"_\n" +
+	"\x04time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\x8a\x01\n" +
 	"\x0eRevocationList\x129\n" +
 	"\vrevocations\x18\x01 \x03(\v2\x17.realmlog.v1.RevocationR\vrevocations\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next\"\xb0\x01\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\x12)\n" +
+	"\x10confirmed_realms\x18\x03 \x03(\tR\x0fconfirmedRealms\"\xb0\x01\n" +
 	"\x0eAddUserRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +

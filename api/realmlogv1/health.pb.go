@@ -176,8 +176,10 @@ type NodeHealth struct {
 	DiskFull          bool                   `protobuf:"varint,9,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	DiskSlow          bool                   `protobuf:"varint,10,opt,name=disk_slow,json=diskSlow,proto3" json:"disk_slow,omitempty"`
 	Damaged           bool                   `protobuf:"varint,11,opt,name=damaged,proto3" json:"damaged,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// What the node has found wrong with its certificates or its enrollment.
+	Problems      []*HealthProblem `protobuf:"bytes,20,rep,name=problems,proto3" json:"problems,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeHealth) Reset() {
@@ -287,6 +289,13 @@ func (x *NodeHealth) GetDamaged() bool {
 	return false
 }
 
+func (x *NodeHealth) GetProblems() []*HealthProblem {
+	if x != nil {
+		return x.Problems
+	}
+	return nil
+}
+
 // BuildHealth counts the workers and the problems of a realm's builds.
 type BuildHealth struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -378,7 +387,7 @@ const file_realmlogv1_health_proto_rawDesc = "" +
 	"\x06builds\x18\x06 \x01(\v2\x18.realmlog.v1.BuildHealthR\x06builds\"=\n" +
 	"\rHealthProblem\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\x8e\x03\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xc6\x03\n" +
 	"\n" +
 	"NodeHealth\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -393,7 +402,8 @@ const file_realmlogv1_health_proto_rawDesc = "" +
 	"\tdisk_full\x18\t \x01(\bR\bdiskFull\x12\x1b\n" +
 	"\tdisk_slow\x18\n" +
 	" \x01(\bR\bdiskSlow\x12\x18\n" +
-	"\adamaged\x18\v \x01(\bR\adamaged\"\xce\x01\n" +
+	"\adamaged\x18\v \x01(\bR\adamaged\x126\n" +
+	"\bproblems\x18\x14 \x03(\v2\x1a.realmlog.v1.HealthProblemR\bproblems\"\xce\x01\n" +
 	"\vBuildHealth\x12#\n" +
 	"\rready_workers\x18\x01 \x01(\x04R\freadyWorkers\x12!\n" +
 	"\flost_workers\x18\x02 \x01(\x04R\vlostWorkers\x12/\n" +
@@ -429,11 +439,12 @@ var file_realmlogv1_health_proto_depIdxs = []int32{
 	3, // 3: realmlog.v1.RealmHealth.builds:type_name -> realmlog.v1.BuildHealth
 	5, // 4: realmlog.v1.NodeHealth.started_at:type_name -> google.protobuf.Timestamp
 	5, // 5: realmlog.v1.NodeHealth.certificate_expiry:type_name -> google.protobuf.Timestamp
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	1, // 6: realmlog.v1.NodeHealth.problems:type_name -> realmlog.v1.HealthProblem
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_realmlogv1_health_proto_init() }

@@ -1999,7 +1999,9 @@ type Status struct {
 	// Absent unless the realm is a standby or has one.
 	Failover *FailoverStatus `protobuf:"bytes,23,opt,name=failover,proto3" json:"failover,omitempty"`
 	// The earlier histories from which only promotions lead to the current one, the latest first.
-	Ancestors     []*Ancestor `protobuf:"bytes,30,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
+	Ancestors []*Ancestor `protobuf:"bytes,30,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
+	// What the node has found wrong with its certificates or its enrollment.
+	Problems      []*HealthProblem `protobuf:"bytes,50,rep,name=problems,proto3" json:"problems,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2209,6 +2211,13 @@ func (x *Status) GetAncestors() []*Ancestor {
 	return nil
 }
 
+func (x *Status) GetProblems() []*HealthProblem {
+	if x != nil {
+		return x.Problems
+	}
+	return nil
+}
+
 type Ancestor struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	History uint64                 `protobuf:"fixed64,1,opt,name=history,proto3" json:"history,omitempty"`
@@ -2283,7 +2292,9 @@ type FailoverStatus struct {
 	// The primary accepts no appends, because its standby takes over.
 	Fenced bool `protobuf:"varint,5,opt,name=fenced,proto3" json:"fenced,omitempty"`
 	// The events of the primary realm that this data centre keeps, and the current history lacks.
-	Lost          []*LostRange `protobuf:"bytes,6,rep,name=lost,proto3" json:"lost,omitempty"`
+	Lost []*LostRange `protobuf:"bytes,6,rep,name=lost,proto3" json:"lost,omitempty"`
+	// The name of the pair that the other data centre serves.
+	OtherRealm    string `protobuf:"bytes,20,opt,name=other_realm,json=otherRealm,proto3" json:"other_realm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2358,6 +2369,13 @@ func (x *FailoverStatus) GetLost() []*LostRange {
 		return x.Lost
 	}
 	return nil
+}
+
+func (x *FailoverStatus) GetOtherRealm() string {
+	if x != nil {
+		return x.OtherRealm
+	}
+	return ""
 }
 
 type StorageStatus struct {
@@ -3450,7 +3468,7 @@ const file_realmlogv1_store_proto_rawDesc = "" +
 	"\x06realms\x18\x02 \x03(\tR\x06realms\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\tR\x05after\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\x03R\x05limit\x12\x16\n" +
-	"\x06health\x18\x05 \x01(\tR\x06health\"\x96\a\n" +
+	"\x06health\x18\x05 \x01(\tR\x06health\"\xce\a\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05realm\x18\x01 \x01(\tR\x05realm\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x14\n" +
@@ -3478,11 +3496,12 @@ const file_realmlogv1_store_proto_rawDesc = "" +
 	"\x04user\x18\x15 \x01(\tR\x04user\x12'\n" +
 	"\x0fawaits_adoption\x18\x16 \x01(\bR\x0eawaitsAdoption\x127\n" +
 	"\bfailover\x18\x17 \x01(\v2\x1b.realmlog.v1.FailoverStatusR\bfailover\x123\n" +
-	"\tancestors\x18\x1e \x03(\v2\x15.realmlog.v1.AncestorR\tancestors\"P\n" +
+	"\tancestors\x18\x1e \x03(\v2\x15.realmlog.v1.AncestorR\tancestors\x126\n" +
+	"\bproblems\x182 \x03(\v2\x1a.realmlog.v1.HealthProblemR\bproblems\"P\n" +
 	"\bAncestor\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x14\n" +
 	"\x05whole\x18\x02 \x01(\bR\x05whole\x12\x14\n" +
-	"\x05first\x18\x03 \x01(\bR\x05first\"\xc6\x01\n" +
+	"\x05first\x18\x03 \x01(\bR\x05first\"\xe7\x01\n" +
 	"\x0eFailoverStatus\x12\x18\n" +
 	"\astandby\x18\x01 \x01(\bR\astandby\x12\x16\n" +
 	"\x06linked\x18\x02 \x01(\bR\x06linked\x12\x1f\n" +
@@ -3491,7 +3510,9 @@ const file_realmlogv1_store_proto_rawDesc = "" +
 	"\n" +
 	"lag_events\x18\x04 \x01(\x04R\tlagEvents\x12\x16\n" +
 	"\x06fenced\x18\x05 \x01(\bR\x06fenced\x12*\n" +
-	"\x04lost\x18\x06 \x03(\v2\x16.realmlog.v1.LostRangeR\x04lost\"\xd7\x03\n" +
+	"\x04lost\x18\x06 \x03(\v2\x16.realmlog.v1.LostRangeR\x04lost\x12\x1f\n" +
+	"\vother_realm\x18\x14 \x01(\tR\n" +
+	"otherRealm\"\xd7\x03\n" +
 	"\rStorageStatus\x12\x1d\n" +
 	"\n" +
 	"used_bytes\x18\x01 \x01(\x03R\tusedBytes\x12!\n" +
@@ -3652,9 +3673,10 @@ var file_realmlogv1_store_proto_goTypes = []any{
 	(*AdoptRequest)(nil),          // 36: realmlog.v1.AdoptRequest
 	(*RemoveMemberRequest)(nil),   // 37: realmlog.v1.RemoveMemberRequest
 	(*AdminResponse)(nil),         // 38: realmlog.v1.AdminResponse
-	(*timestamppb.Timestamp)(nil), // 39: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 40: google.protobuf.Duration
-	(*RealmHealth)(nil),           // 41: realmlog.v1.RealmHealth
+	(*HealthProblem)(nil),         // 39: realmlog.v1.HealthProblem
+	(*timestamppb.Timestamp)(nil), // 40: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 41: google.protobuf.Duration
+	(*RealmHealth)(nil),           // 42: realmlog.v1.RealmHealth
 }
 var file_realmlogv1_store_proto_depIdxs = []int32{
 	4,  // 0: realmlog.v1.Error.lost:type_name -> realmlog.v1.LostRange
@@ -3682,49 +3704,50 @@ var file_realmlogv1_store_proto_depIdxs = []int32{
 	27, // 22: realmlog.v1.Status.storage:type_name -> realmlog.v1.StorageStatus
 	26, // 23: realmlog.v1.Status.failover:type_name -> realmlog.v1.FailoverStatus
 	25, // 24: realmlog.v1.Status.ancestors:type_name -> realmlog.v1.Ancestor
-	4,  // 25: realmlog.v1.FailoverStatus.lost:type_name -> realmlog.v1.LostRange
-	28, // 26: realmlog.v1.StorageStatus.logs:type_name -> realmlog.v1.StoredLog
-	3,  // 27: realmlog.v1.StorageStatus.gaps:type_name -> realmlog.v1.Gap
-	30, // 28: realmlog.v1.PlacementStatus.nodes:type_name -> realmlog.v1.NodePlacement
-	39, // 29: realmlog.v1.ClockStatus.time:type_name -> google.protobuf.Timestamp
-	40, // 30: realmlog.v1.ClockStatus.age:type_name -> google.protobuf.Duration
-	40, // 31: realmlog.v1.ClockStatus.system_offset:type_name -> google.protobuf.Duration
-	40, // 32: realmlog.v1.ClockStatus.commit_time_offset:type_name -> google.protobuf.Duration
-	40, // 33: realmlog.v1.ClockStatus.step:type_name -> google.protobuf.Duration
-	39, // 34: realmlog.v1.MirrorStatus.last_contact:type_name -> google.protobuf.Timestamp
-	41, // 35: realmlog.v1.MirrorStatus.health:type_name -> realmlog.v1.RealmHealth
-	39, // 36: realmlog.v1.LinkStatus.last_contact:type_name -> google.protobuf.Timestamp
-	7,  // 37: realmlog.v1.Store.Append:input_type -> realmlog.v1.AppendRequest
-	11, // 38: realmlog.v1.Store.AppendStream:input_type -> realmlog.v1.AppendBatch
-	15, // 39: realmlog.v1.Store.ReadStream:input_type -> realmlog.v1.ReadStreamRequest
-	17, // 40: realmlog.v1.Store.ReadEvents:input_type -> realmlog.v1.ReadEventsRequest
-	15, // 41: realmlog.v1.Store.SubscribeStream:input_type -> realmlog.v1.ReadStreamRequest
-	17, // 42: realmlog.v1.Store.SubscribeEvents:input_type -> realmlog.v1.ReadEventsRequest
-	19, // 43: realmlog.v1.Store.ListStreams:input_type -> realmlog.v1.ListStreamsRequest
-	20, // 44: realmlog.v1.Store.ReadLatest:input_type -> realmlog.v1.ReadLatestRequest
-	23, // 45: realmlog.v1.Store.GetStatus:input_type -> realmlog.v1.StatusRequest
-	35, // 46: realmlog.v1.Admin.Init:input_type -> realmlog.v1.InitRequest
-	36, // 47: realmlog.v1.Admin.Adopt:input_type -> realmlog.v1.AdoptRequest
-	32, // 48: realmlog.v1.Admin.AddMember:input_type -> realmlog.v1.Member
-	37, // 49: realmlog.v1.Admin.RemoveMember:input_type -> realmlog.v1.RemoveMemberRequest
-	10, // 50: realmlog.v1.Store.Append:output_type -> realmlog.v1.AppendResponse
-	13, // 51: realmlog.v1.Store.AppendStream:output_type -> realmlog.v1.AppendOutcomeBatch
-	16, // 52: realmlog.v1.Store.ReadStream:output_type -> realmlog.v1.StreamPage
-	18, // 53: realmlog.v1.Store.ReadEvents:output_type -> realmlog.v1.EventPage
-	16, // 54: realmlog.v1.Store.SubscribeStream:output_type -> realmlog.v1.StreamPage
-	18, // 55: realmlog.v1.Store.SubscribeEvents:output_type -> realmlog.v1.EventPage
-	22, // 56: realmlog.v1.Store.ListStreams:output_type -> realmlog.v1.StreamList
-	18, // 57: realmlog.v1.Store.ReadLatest:output_type -> realmlog.v1.EventPage
-	24, // 58: realmlog.v1.Store.GetStatus:output_type -> realmlog.v1.Status
-	38, // 59: realmlog.v1.Admin.Init:output_type -> realmlog.v1.AdminResponse
-	38, // 60: realmlog.v1.Admin.Adopt:output_type -> realmlog.v1.AdminResponse
-	38, // 61: realmlog.v1.Admin.AddMember:output_type -> realmlog.v1.AdminResponse
-	38, // 62: realmlog.v1.Admin.RemoveMember:output_type -> realmlog.v1.AdminResponse
-	50, // [50:63] is the sub-list for method output_type
-	37, // [37:50] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	39, // 25: realmlog.v1.Status.problems:type_name -> realmlog.v1.HealthProblem
+	4,  // 26: realmlog.v1.FailoverStatus.lost:type_name -> realmlog.v1.LostRange
+	28, // 27: realmlog.v1.StorageStatus.logs:type_name -> realmlog.v1.StoredLog
+	3,  // 28: realmlog.v1.StorageStatus.gaps:type_name -> realmlog.v1.Gap
+	30, // 29: realmlog.v1.PlacementStatus.nodes:type_name -> realmlog.v1.NodePlacement
+	40, // 30: realmlog.v1.ClockStatus.time:type_name -> google.protobuf.Timestamp
+	41, // 31: realmlog.v1.ClockStatus.age:type_name -> google.protobuf.Duration
+	41, // 32: realmlog.v1.ClockStatus.system_offset:type_name -> google.protobuf.Duration
+	41, // 33: realmlog.v1.ClockStatus.commit_time_offset:type_name -> google.protobuf.Duration
+	41, // 34: realmlog.v1.ClockStatus.step:type_name -> google.protobuf.Duration
+	40, // 35: realmlog.v1.MirrorStatus.last_contact:type_name -> google.protobuf.Timestamp
+	42, // 36: realmlog.v1.MirrorStatus.health:type_name -> realmlog.v1.RealmHealth
+	40, // 37: realmlog.v1.LinkStatus.last_contact:type_name -> google.protobuf.Timestamp
+	7,  // 38: realmlog.v1.Store.Append:input_type -> realmlog.v1.AppendRequest
+	11, // 39: realmlog.v1.Store.AppendStream:input_type -> realmlog.v1.AppendBatch
+	15, // 40: realmlog.v1.Store.ReadStream:input_type -> realmlog.v1.ReadStreamRequest
+	17, // 41: realmlog.v1.Store.ReadEvents:input_type -> realmlog.v1.ReadEventsRequest
+	15, // 42: realmlog.v1.Store.SubscribeStream:input_type -> realmlog.v1.ReadStreamRequest
+	17, // 43: realmlog.v1.Store.SubscribeEvents:input_type -> realmlog.v1.ReadEventsRequest
+	19, // 44: realmlog.v1.Store.ListStreams:input_type -> realmlog.v1.ListStreamsRequest
+	20, // 45: realmlog.v1.Store.ReadLatest:input_type -> realmlog.v1.ReadLatestRequest
+	23, // 46: realmlog.v1.Store.GetStatus:input_type -> realmlog.v1.StatusRequest
+	35, // 47: realmlog.v1.Admin.Init:input_type -> realmlog.v1.InitRequest
+	36, // 48: realmlog.v1.Admin.Adopt:input_type -> realmlog.v1.AdoptRequest
+	32, // 49: realmlog.v1.Admin.AddMember:input_type -> realmlog.v1.Member
+	37, // 50: realmlog.v1.Admin.RemoveMember:input_type -> realmlog.v1.RemoveMemberRequest
+	10, // 51: realmlog.v1.Store.Append:output_type -> realmlog.v1.AppendResponse
+	13, // 52: realmlog.v1.Store.AppendStream:output_type -> realmlog.v1.AppendOutcomeBatch
+	16, // 53: realmlog.v1.Store.ReadStream:output_type -> realmlog.v1.StreamPage
+	18, // 54: realmlog.v1.Store.ReadEvents:output_type -> realmlog.v1.EventPage
+	16, // 55: realmlog.v1.Store.SubscribeStream:output_type -> realmlog.v1.StreamPage
+	18, // 56: realmlog.v1.Store.SubscribeEvents:output_type -> realmlog.v1.EventPage
+	22, // 57: realmlog.v1.Store.ListStreams:output_type -> realmlog.v1.StreamList
+	18, // 58: realmlog.v1.Store.ReadLatest:output_type -> realmlog.v1.EventPage
+	24, // 59: realmlog.v1.Store.GetStatus:output_type -> realmlog.v1.Status
+	38, // 60: realmlog.v1.Admin.Init:output_type -> realmlog.v1.AdminResponse
+	38, // 61: realmlog.v1.Admin.Adopt:output_type -> realmlog.v1.AdminResponse
+	38, // 62: realmlog.v1.Admin.AddMember:output_type -> realmlog.v1.AdminResponse
+	38, // 63: realmlog.v1.Admin.RemoveMember:output_type -> realmlog.v1.AdminResponse
+	51, // [51:64] is the sub-list for method output_type
+	38, // [38:51] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_realmlogv1_store_proto_init() }

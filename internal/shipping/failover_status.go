@@ -41,6 +41,9 @@ func (s *Shipper) DescribeFailover() *api.FailoverStatus {
 		return nil
 	}
 	status := &api.FailoverStatus{IsStandby: s.policy.IsStandby(), IsFenced: s.store.IsSuperseded()}
+	if status.OtherRealm = s.policy.Failover.Standby; status.IsStandby {
+		status.OtherRealm = s.policy.Failover.Primary
+	}
 	_, status.IsLinked = s.view.Load().FindConnectedLink(s.findOtherRealm())
 	if lost, found := s.store.View().FindSupersededRange(); found {
 		status.Lost = append(status.Lost, lost)

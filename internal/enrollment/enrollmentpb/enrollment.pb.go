@@ -277,9 +277,12 @@ type RenewRequest struct {
 	// SHA-256 of the revocation lists that the machine has.
 	RevocationsDigest []byte `protobuf:"bytes,2,opt,name=revocations_digest,json=revocationsDigest,proto3" json:"revocations_digest,omitempty"`
 	// Set if it differs from what headquarters has last recorded.
-	Report        *Report `protobuf:"bytes,3,opt,name=report,proto3" json:"report,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Report *Report `protobuf:"bytes,3,opt,name=report,proto3" json:"report,omitempty"`
+	// Set while the machine needs Response.site.
+	Site               *SiteRequest `protobuf:"bytes,4,opt,name=site,proto3" json:"site,omitempty"`
+	AcceptsIssuerError bool         `protobuf:"varint,5,opt,name=accepts_issuer_error,json=acceptsIssuerError,proto3" json:"accepts_issuer_error,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RenewRequest) Reset() {
@@ -333,17 +336,141 @@ func (x *RenewRequest) GetReport() *Report {
 	return nil
 }
 
+func (x *RenewRequest) GetSite() *SiteRequest {
+	if x != nil {
+		return x.Site
+	}
+	return nil
+}
+
+func (x *RenewRequest) GetAcceptsIssuerError() bool {
+	if x != nil {
+		return x.AcceptsIssuerError
+	}
+	return false
+}
+
+type SiteRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// True for a node that has never started, and that contacts no peer before the answer or the failure of this request.
+	IsWaiting bool `protobuf:"varint,1,opt,name=is_waiting,json=isWaiting,proto3" json:"is_waiting,omitempty"`
+	// The Admission.generation that the machine has saved.
+	Generation    uint32 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SiteRequest) Reset() {
+	*x = SiteRequest{}
+	mi := &file_enrollment_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SiteRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SiteRequest) ProtoMessage() {}
+
+func (x *SiteRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_enrollment_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SiteRequest.ProtoReflect.Descriptor instead.
+func (*SiteRequest) Descriptor() ([]byte, []int) {
+	return file_enrollment_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SiteRequest) GetIsWaiting() bool {
+	if x != nil {
+		return x.IsWaiting
+	}
+	return false
+}
+
+func (x *SiteRequest) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+// Site is the current state of a machine's site.
+type Site struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Admission *Admission             `protobuf:"bytes,1,opt,name=admission,proto3" json:"admission,omitempty"`
+	// The gRPC address of each node, by name.
+	NodeAddresses map[string]string `protobuf:"bytes,2,rep,name=node_addresses,json=nodeAddresses,proto3" json:"node_addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Site) Reset() {
+	*x = Site{}
+	mi := &file_enrollment_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Site) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Site) ProtoMessage() {}
+
+func (x *Site) ProtoReflect() protoreflect.Message {
+	mi := &file_enrollment_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Site.ProtoReflect.Descriptor instead.
+func (*Site) Descriptor() ([]byte, []int) {
+	return file_enrollment_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Site) GetAdmission() *Admission {
+	if x != nil {
+		return x.Admission
+	}
+	return nil
+}
+
+func (x *Site) GetNodeAddresses() map[string]string {
+	if x != nil {
+		return x.NodeAddresses
+	}
+	return nil
+}
+
 type Report struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	TrustedRoots  []string               `protobuf:"bytes,1,rep,name=trusted_roots,json=trustedRoots,proto3" json:"trusted_roots,omitempty"`
-	HasJoined     bool                   `protobuf:"varint,2,opt,name=has_joined,json=hasJoined,proto3" json:"has_joined,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	TrustedRoots []string               `protobuf:"bytes,1,rep,name=trusted_roots,json=trustedRoots,proto3" json:"trusted_roots,omitempty"`
+	HasJoined    bool                   `protobuf:"varint,2,opt,name=has_joined,json=hasJoined,proto3" json:"has_joined,omitempty"`
+	// The gRPC address of a node, for a headquarters that has lost its record.
+	Address       string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_enrollment_proto_msgTypes[4]
+	mi := &file_enrollment_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -355,7 +482,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollment_proto_msgTypes[4]
+	mi := &file_enrollment_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -368,7 +495,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_enrollment_proto_rawDescGZIP(), []int{4}
+	return file_enrollment_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Report) GetTrustedRoots() []string {
@@ -383,6 +510,13 @@ func (x *Report) GetHasJoined() bool {
 		return x.HasJoined
 	}
 	return false
+}
+
+func (x *Report) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
 }
 
 type Response struct {
@@ -401,13 +535,18 @@ type Response struct {
 	IsReportRecorded bool       `protobuf:"varint,9,opt,name=is_report_recorded,json=isReportRecorded,proto3" json:"is_report_recorded,omitempty"`
 	// What headquarters has revoked in its own realm without the root key. The lists in revocations lack it.
 	HeadquartersRevocations []*Revocation `protobuf:"bytes,10,rep,name=headquarters_revocations,json=headquartersRevocations,proto3" json:"headquarters_revocations,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The history of the log of headquarters. A machine repeats its report in each.
+	History uint64 `protobuf:"fixed64,11,opt,name=history,proto3" json:"history,omitempty"`
+	// Why the answering node cannot issue certificates. Only a RenewRequest with accepts_issuer_error gets it.
+	IssuerError   string `protobuf:"bytes,12,opt,name=issuer_error,json=issuerError,proto3" json:"issuer_error,omitempty"`
+	Site          *Site  `protobuf:"bytes,13,opt,name=site,proto3" json:"site,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_enrollment_proto_msgTypes[5]
+	mi := &file_enrollment_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +558,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollment_proto_msgTypes[5]
+	mi := &file_enrollment_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +571,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_enrollment_proto_rawDescGZIP(), []int{5}
+	return file_enrollment_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Response) GetErrorCode() string {
@@ -505,6 +644,27 @@ func (x *Response) GetHeadquartersRevocations() []*Revocation {
 	return nil
 }
 
+func (x *Response) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
+func (x *Response) GetIssuerError() string {
+	if x != nil {
+		return x.IssuerError
+	}
+	return ""
+}
+
+func (x *Response) GetSite() *Site {
+	if x != nil {
+		return x.Site
+	}
+	return nil
+}
+
 // Revocation covers the certificate with serial, or else those of name that were issued until its time.
 type Revocation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -517,7 +677,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_enrollment_proto_msgTypes[6]
+	mi := &file_enrollment_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -529,7 +689,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollment_proto_msgTypes[6]
+	mi := &file_enrollment_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -542,7 +702,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_enrollment_proto_rawDescGZIP(), []int{6}
+	return file_enrollment_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Revocation) GetName() string {
@@ -581,7 +741,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_enrollment_proto_msgTypes[7]
+	mi := &file_enrollment_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -593,7 +753,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollment_proto_msgTypes[7]
+	mi := &file_enrollment_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -606,7 +766,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_enrollment_proto_rawDescGZIP(), []int{7}
+	return file_enrollment_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Settings) GetHeadquarters() string {
@@ -652,14 +812,18 @@ type Admission struct {
 	// True if the first node bootstraps the realm, and false if it waits for a restore.
 	Initializes bool `protobuf:"varint,3,opt,name=initializes,proto3" json:"initializes,omitempty"`
 	// The members that the node removes.
-	Replaces      []string `protobuf:"bytes,4,rep,name=replaces,proto3" json:"replaces,omitempty"`
+	Replaces []string `protobuf:"bytes,4,rep,name=replaces,proto3" json:"replaces,omitempty"`
+	// The count of nodes for which a new realm waits before its first append, or 0 once it has had them. Absent if unknown.
+	InitialNodeCount *uint32 `protobuf:"varint,5,opt,name=initial_node_count,json=initialNodeCount,proto3,oneof" json:"initial_node_count,omitempty"`
+	// Rises when the node that was to bootstrap the realm is replaced.
+	Generation    uint32 `protobuf:"varint,6,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Admission) Reset() {
 	*x = Admission{}
-	mi := &file_enrollment_proto_msgTypes[8]
+	mi := &file_enrollment_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +835,7 @@ func (x *Admission) String() string {
 func (*Admission) ProtoMessage() {}
 
 func (x *Admission) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollment_proto_msgTypes[8]
+	mi := &file_enrollment_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +848,7 @@ func (x *Admission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admission.ProtoReflect.Descriptor instead.
 func (*Admission) Descriptor() ([]byte, []int) {
-	return file_enrollment_proto_rawDescGZIP(), []int{8}
+	return file_enrollment_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Admission) GetName() string {
@@ -715,6 +879,20 @@ func (x *Admission) GetReplaces() []string {
 	return nil
 }
 
+func (x *Admission) GetInitialNodeCount() uint32 {
+	if x != nil && x.InitialNodeCount != nil {
+		return *x.InitialNodeCount
+	}
+	return 0
+}
+
+func (x *Admission) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 var File_enrollment_proto protoreflect.FileDescriptor
 
 const file_enrollment_proto_rawDesc = "" +
@@ -737,15 +915,30 @@ const file_enrollment_proto_rawDesc = "" +
 	"public_key\x18\x03 \x01(\fR\tpublicKey\x12$\n" +
 	"\x0ejob_public_key\x18\x04 \x01(\fR\fjobPublicKey\x12\x14\n" +
 	"\x05hosts\x18\x05 \x03(\tR\x05hosts\x12\x1b\n" +
-	"\tgrpc_port\x18\x06 \x01(\rR\bgrpcPort\"\x8f\x01\n" +
+	"\tgrpc_port\x18\x06 \x01(\rR\bgrpcPort\"\xf7\x01\n" +
 	"\fRenewRequest\x12\x1b\n" +
 	"\tjob_chain\x18\x01 \x01(\fR\bjobChain\x12-\n" +
 	"\x12revocations_digest\x18\x02 \x01(\fR\x11revocationsDigest\x123\n" +
-	"\x06report\x18\x03 \x01(\v2\x1b.realmlog.enrollment.ReportR\x06report\"L\n" +
+	"\x06report\x18\x03 \x01(\v2\x1b.realmlog.enrollment.ReportR\x06report\x124\n" +
+	"\x04site\x18\x04 \x01(\v2 .realmlog.enrollment.SiteRequestR\x04site\x120\n" +
+	"\x14accepts_issuer_error\x18\x05 \x01(\bR\x12acceptsIssuerError\"L\n" +
+	"\vSiteRequest\x12\x1d\n" +
+	"\n" +
+	"is_waiting\x18\x01 \x01(\bR\tisWaiting\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\rR\n" +
+	"generation\"\xdb\x01\n" +
+	"\x04Site\x12<\n" +
+	"\tadmission\x18\x01 \x01(\v2\x1e.realmlog.enrollment.AdmissionR\tadmission\x12S\n" +
+	"\x0enode_addresses\x18\x02 \x03(\v2,.realmlog.enrollment.Site.NodeAddressesEntryR\rnodeAddresses\x1a@\n" +
+	"\x12NodeAddressesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"f\n" +
 	"\x06Report\x12#\n" +
 	"\rtrusted_roots\x18\x01 \x03(\tR\ftrustedRoots\x12\x1d\n" +
 	"\n" +
-	"has_joined\x18\x02 \x01(\bR\thasJoined\"\xbc\x03\n" +
+	"has_joined\x18\x02 \x01(\bR\thasJoined\x12\x18\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\"\xa8\x04\n" +
 	"\bResponse\x12\x1d\n" +
 	"\n" +
 	"error_code\x18\x01 \x01(\tR\terrorCode\x12#\n" +
@@ -758,7 +951,10 @@ const file_enrollment_proto_rawDesc = "" +
 	"\tadmission\x18\b \x01(\v2\x1e.realmlog.enrollment.AdmissionR\tadmission\x12,\n" +
 	"\x12is_report_recorded\x18\t \x01(\bR\x10isReportRecorded\x12Z\n" +
 	"\x18headquarters_revocations\x18\n" +
-	" \x03(\v2\x1f.realmlog.enrollment.RevocationR\x17headquartersRevocations\"Q\n" +
+	" \x03(\v2\x1f.realmlog.enrollment.RevocationR\x17headquartersRevocations\x12\x18\n" +
+	"\ahistory\x18\v \x01(\x06R\ahistory\x12!\n" +
+	"\fissuer_error\x18\f \x01(\tR\vissuerError\x12-\n" +
+	"\x04site\x18\r \x01(\v2\x19.realmlog.enrollment.SiteR\x04site\"Q\n" +
 	"\n" +
 	"Revocation\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -769,12 +965,17 @@ const file_enrollment_proto_rawDesc = "" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12+\n" +
 	"\x11standby_addresses\x18\x03 \x03(\tR\x10standbyAddresses\x12#\n" +
 	"\rnode_template\x18\x04 \x01(\tR\fnodeTemplate\x12*\n" +
-	"\x11check_interval_ms\x18\x05 \x01(\x03R\x0fcheckIntervalMs\"s\n" +
+	"\x11check_interval_ms\x18\x05 \x01(\x03R\x0fcheckIntervalMs\"\xdd\x01\n" +
 	"\tAdmission\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05peers\x18\x02 \x03(\tR\x05peers\x12 \n" +
 	"\vinitializes\x18\x03 \x01(\bR\vinitializes\x12\x1a\n" +
-	"\breplaces\x18\x04 \x03(\tR\breplacesB>Z<github.com/kolvana/realmlog/internal/enrollment/enrollmentpbb\x06proto3"
+	"\breplaces\x18\x04 \x03(\tR\breplaces\x121\n" +
+	"\x12initial_node_count\x18\x05 \x01(\rH\x00R\x10initialNodeCount\x88\x01\x01\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x06 \x01(\rR\n" +
+	"generationB\x15\n" +
+	"\x13_initial_node_countB>Z<github.com/kolvana/realmlog/internal/enrollment/enrollmentpbb\x06proto3"
 
 var (
 	file_enrollment_proto_rawDescOnce sync.Once
@@ -788,30 +989,37 @@ func file_enrollment_proto_rawDescGZIP() []byte {
 	return file_enrollment_proto_rawDescData
 }
 
-var file_enrollment_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_enrollment_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_enrollment_proto_goTypes = []any{
 	(*Token)(nil),        // 0: realmlog.enrollment.Token
 	(*Request)(nil),      // 1: realmlog.enrollment.Request
 	(*JoinRequest)(nil),  // 2: realmlog.enrollment.JoinRequest
 	(*RenewRequest)(nil), // 3: realmlog.enrollment.RenewRequest
-	(*Report)(nil),       // 4: realmlog.enrollment.Report
-	(*Response)(nil),     // 5: realmlog.enrollment.Response
-	(*Revocation)(nil),   // 6: realmlog.enrollment.Revocation
-	(*Settings)(nil),     // 7: realmlog.enrollment.Settings
-	(*Admission)(nil),    // 8: realmlog.enrollment.Admission
+	(*SiteRequest)(nil),  // 4: realmlog.enrollment.SiteRequest
+	(*Site)(nil),         // 5: realmlog.enrollment.Site
+	(*Report)(nil),       // 6: realmlog.enrollment.Report
+	(*Response)(nil),     // 7: realmlog.enrollment.Response
+	(*Revocation)(nil),   // 8: realmlog.enrollment.Revocation
+	(*Settings)(nil),     // 9: realmlog.enrollment.Settings
+	(*Admission)(nil),    // 10: realmlog.enrollment.Admission
+	nil,                  // 11: realmlog.enrollment.Site.NodeAddressesEntry
 }
 var file_enrollment_proto_depIdxs = []int32{
-	2, // 0: realmlog.enrollment.Request.join:type_name -> realmlog.enrollment.JoinRequest
-	3, // 1: realmlog.enrollment.Request.renew:type_name -> realmlog.enrollment.RenewRequest
-	4, // 2: realmlog.enrollment.RenewRequest.report:type_name -> realmlog.enrollment.Report
-	7, // 3: realmlog.enrollment.Response.settings:type_name -> realmlog.enrollment.Settings
-	8, // 4: realmlog.enrollment.Response.admission:type_name -> realmlog.enrollment.Admission
-	6, // 5: realmlog.enrollment.Response.headquarters_revocations:type_name -> realmlog.enrollment.Revocation
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	2,  // 0: realmlog.enrollment.Request.join:type_name -> realmlog.enrollment.JoinRequest
+	3,  // 1: realmlog.enrollment.Request.renew:type_name -> realmlog.enrollment.RenewRequest
+	6,  // 2: realmlog.enrollment.RenewRequest.report:type_name -> realmlog.enrollment.Report
+	4,  // 3: realmlog.enrollment.RenewRequest.site:type_name -> realmlog.enrollment.SiteRequest
+	10, // 4: realmlog.enrollment.Site.admission:type_name -> realmlog.enrollment.Admission
+	11, // 5: realmlog.enrollment.Site.node_addresses:type_name -> realmlog.enrollment.Site.NodeAddressesEntry
+	9,  // 6: realmlog.enrollment.Response.settings:type_name -> realmlog.enrollment.Settings
+	10, // 7: realmlog.enrollment.Response.admission:type_name -> realmlog.enrollment.Admission
+	8,  // 8: realmlog.enrollment.Response.headquarters_revocations:type_name -> realmlog.enrollment.Revocation
+	5,  // 9: realmlog.enrollment.Response.site:type_name -> realmlog.enrollment.Site
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_enrollment_proto_init() }
@@ -823,13 +1031,14 @@ func file_enrollment_proto_init() {
 		(*Request_Join)(nil),
 		(*Request_Renew)(nil),
 	}
+	file_enrollment_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_enrollment_proto_rawDesc), len(file_enrollment_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
