@@ -19,6 +19,7 @@ from typing import Any, Self, TypeVar
 from .answers import decode_answer
 from .errors import Error, create_error
 from .events import JSONObject, list_texts
+from .revocations import RevocationList
 
 CONNECT_TIMEOUT_SECONDS = 3.0
 # A node that is silent for this long, beyond the wait of a request, is replaced. The value doubles with each such node.
@@ -62,9 +63,15 @@ class Credentials:
 
     def create_tls_context(self) -> ssl.SSLContext:
         context = ssl.create_default_context(cafile=self.ca)
-        if self.ca and (revocations := Path(self.ca).with_name("revoked.crl")).exists():
-            context.load_verify_locations(revocations)
-            context.verify_flags |= ssl.VERIFY_CRL_CHECK_LEAF
+        if self.ca:
+            revocations = RevocationList(Path(self.ca).with_name("revoked.crl"))
+
+            class CheckedSocket(ssl.SSLSocket):
+                def do_handshake(self, block: bool = False) -> None:
+                    super().do_handshake(block)
+                    revocations.check_connection(self)
+
+            context.sslsocket_class = CheckedSocket
         if self.certificate:
             context.load_cert_chain(self.certificate, self.key or Path(self.certificate).with_suffix(".key"))
         return context
