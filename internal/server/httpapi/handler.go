@@ -154,8 +154,8 @@ func (h *handler) serveReadiness(writer http.ResponseWriter, request *http.Reque
 	if err != nil {
 		return err
 	}
-	if !status.Ready {
-		return api.Errorf(api.CodeUnavailable, "the node is not ready (state %s): %s", status.State, status.Detail)
+	if !status.CanServe() {
+		return api.Errorf(api.CodeUnavailable, "the node is not ready (state %s, leader %q): %s", status.State, status.Leader, status.Detail)
 	}
 	return serveLiveness(writer, request)
 }

@@ -65,7 +65,7 @@ func writeStatus(output sampleWriter, status api.Status) {
 		output.withLabels(prometheus.Labels{"state": string(state)}).
 			writeGauge("node_state", "1 for the node's current state.", convertBool(status.State == state))
 	}
-	output.writeGauge("node_ready", "1 if /readyz succeeds.", convertBool(status.Ready))
+	output.writeGauge("node_ready", "1 if /readyz succeeds.", convertBool(status.CanServe()))
 	output.writeGauge("log_position", "End of the realm's own log on this node.", float64(status.Position))
 	output.writeGauge("merged_cursor", "End of the merged order on this node.", float64(status.Cursor))
 	output.writeGauge("clock_system_offset_seconds", "Median of the system clocks minus the realm clock.", time.Duration(status.Clock.SystemOffset).Seconds())
