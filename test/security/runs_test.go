@@ -80,3 +80,20 @@ func TestWorkerCopiesOnlyTheInputsOfItsOwnRuns(t *testing.T) {
 	)
 	require.NoError(t, extractError(owner.Append(ctx, condition, chunk)))
 }
+
+func TestAdminThatWritesForTheRunOfAnotherUserIsAudited(t *testing.T) {
+	f, ctx := startFleet(t, harness.Options{}), t.Context()
+	owner, other := f.connectClient(f.addUser("board", "admin"), "hq"), f.connectClient(f.addUser("bob", "admin"), "hq")
+	registration := newAppend("hq/build/worker/board", "WorkerRegistered")
+	registration.Events[0].Data = []byte(`{"nonce": "n", "slots": 1}`)
+	require.NoError(t, extractError(owner.Append(ctx, registration)))
+	f.applyJob("hq", "true")
+	require.NoError(t, extractError(owner.CreateWant(ctx, api.CreateWantRequest{Partition: "hq/hq/1"})))
+	runStream := "hq/build/run/" + buildtest.AwaitOutcomes(t, owner, "hq", "live")[0].ID
+	require.NoError(t, extractError(owner.Append(ctx, newAppend(runStream, "RunStarted"))))
+	for _, foreign := range []api.StreamAppend{newAppend(runStream, "RunHeartbeat"), newAppend("hq/build/partition/hq/2", "PartitionBuilt")} {
+		require.NoError(t, extractError(other.Append(ctx, foreign)))
+		f.waitForAuditRecord("hq", "build.append", "bob", foreign.Stream)
+	}
+	require.NotContains(t, f.sendCommand("hq", "audit", "--json", "--action", "build.append"), `"board"`)
+}

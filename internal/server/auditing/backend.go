@@ -12,12 +12,13 @@ import (
 
 type backend struct {
 	service.Backend
-	trail *audit.Trail
+	trail   *audit.Trail
+	workers access.WorkerCheck
 }
 
 // NewBackend returns inner with its administrative calls recorded in trail.
 func NewBackend(inner service.Backend, trail *audit.Trail) service.Backend {
-	return backend{inner, trail}
+	return backend{inner, trail, access.NewWorkerCheck(inner)}
 }
 
 func (b backend) Append(ctx context.Context, appends ...api.StreamAppend) ([]api.AppendResult, error) {
@@ -38,6 +39,9 @@ func (b backend) recordBuildEvents(ctx context.Context, appends []api.StreamAppe
 		if access.HasAdministrativeEvent(&appends[index]) {
 			streams = append(streams, appends[index].Stream)
 		}
+	}
+	if streams == nil {
+		streams = b.workers.ListForeignStreams(ctx, appends)
 	}
 	if streams == nil {
 		return nil
