@@ -75,6 +75,9 @@ func (d dialer) buildSecurityOptions(newCredentials func(*tls.Config) credential
 		return []grpc.DialOption{grpc.WithTransportCredentials(insecure.NewCredentials())}
 	}
 	options := []grpc.DialOption{grpc.WithTransportCredentials(newCredentials(reloadRoots(d.tlsConfig)))}
+	if d.tlsConfig.VerifyConnection != nil {
+		options = append(options, grpc.WithChainUnaryInterceptor(new(revocationFetcher).interceptUnary))
+	}
 	if d.authorization != "" {
 		options = append(options, grpc.WithPerRPCCredentials(d))
 	} else if canRenewCertificate(d.tlsConfig) {

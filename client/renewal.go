@@ -55,19 +55,20 @@ func (c renewingCredentials) Clone() credentials.TransportCredentials {
 func (c renewingCredentials) ClientHandshake(ctx context.Context, authority string, socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	conn := &renewingConn{getCertificate: c.config.GetClientCertificate}
 	config := reloadRoots(c.config)
-	if conn.getCertificate == nil {
-		return credentials.NewTLS(config).ClientHandshake(ctx, authority, socket)
-	}
-	config.GetClientCertificate = func(request *tls.CertificateRequestInfo) (*tls.Certificate, error) {
-		pair, err := conn.getCertificate(request)
-		conn.request, conn.leaf = request, findLeaf(pair, err)
-		return pair, err
+	if conn.getCertificate != nil {
+		config.GetClientCertificate = func(request *tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			pair, err := conn.getCertificate(request)
+			conn.request, conn.leaf = request, findLeaf(pair, err)
+			return pair, err
+		}
 	}
 	secured, info, err := credentials.NewTLS(config).ClientHandshake(ctx, authority, socket)
 	if err != nil {
 		return nil, nil, err
 	}
-	conn.Conn = secured
+	if conn.Conn = closeWhenRevoked(secured, config, info); conn.getCertificate == nil {
+		return conn.Conn, info, nil
+	}
 	conn.scheduleCheck()
 	tlsInfo, _ := info.(credentials.TLSInfo)
 	return conn, renewingAuthInfo{tlsInfo, conn}, nil

@@ -2,10 +2,12 @@ package client
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"os"
 
 	"github.com/kolvana/realmlog/internal/auth/certs"
+	"github.com/kolvana/realmlog/internal/auth/published"
 )
 
 // TLSFiles are the paths of a client's PEM files.
@@ -45,19 +47,16 @@ func reloadRoots(config *tls.Config) *tls.Config {
 //
 // Each handshake reads the files again, so neither a revocation, a renewal nor a rotation of the CA needs a restart.
 // A list with entries is saved in $STATE_DIRECTORY or $XDG_STATE_HOME/realmlog, by default in ~/.local/state/realmlog,
-// so an older one undoes no revocation.
+// so an older one undoes no revocation. So are the revocations of headquarters that a Client learns from a node.
 func LoadTLS(files TLSFiles) (*tls.Config, error) {
 	trust := certs.NewSeenRevocations(files.CA)
 	roots, _, err := trust.Load()
 	if err != nil {
 		return nil, err
 	}
-	config := &tls.Config{RootCAs: roots.NewPool(), VerifyConnection: func(state tls.ConnectionState) error {
-		roots, revocations, err := trust.Load()
-		if err == nil {
-			_, err = roots.Verify(state.PeerCertificates, revocations.CheckCertificate)
-		}
-		if err != nil {
+	// VerifyConnection decides about path lengths.
+	config := &tls.Config{RootCAs: roots.RemovePathLimits().NewPool(), VerifyConnection: func(state tls.ConnectionState) error {
+		if err := verifyNode(trust, state.PeerCertificates); err != nil {
 			return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
 		}
 		return nil
@@ -65,7 +64,7 @@ func LoadTLS(files TLSFiles) (*tls.Config, error) {
 	// crypto/tls calls this function only in a server. Here it serves reloadRoots.
 	config.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
 		roots, err := certs.ReadRoots(files.CA)
-		return &tls.Config{RootCAs: roots.NewPool()}, err
+		return &tls.Config{RootCAs: roots.RemovePathLimits().NewPool()}, err
 	}
 	if files.Certificate == "" && files.Key == "" {
 		return config, nil
@@ -81,4 +80,16 @@ func LoadTLS(files TLSFiles) (*tls.Config, error) {
 		return nil, err
 	}
 	return config, nil
+}
+
+func verifyNode(trust *certs.SeenRevocations, chain []*x509.Certificate) error {
+	roots, revocations, err := trust.Load()
+	if err != nil {
+		return err
+	}
+	path, err := roots.Verify(chain, revocations.CheckCertificate)
+	if err != nil {
+		return err
+	}
+	return published.CheckPath(path, roots, revocations)
 }

@@ -42,9 +42,8 @@ type Authority struct {
 	fleetRules  FleetRules
 	changed     notify.Broadcaster
 	// sessions is the set of *session that are open.
-	sessions sync.Map
-	// passwordSlots bounds the CPU that wrong passwords can use.
-	passwordSlots chan struct{}
+	sessions  sync.Map
+	passwords *passwordVerifier
 	// fileContents is what Run last loaded or tried to load.
 	fileContents string
 }
@@ -56,7 +55,7 @@ type session struct {
 
 // Open loads the files of config.
 func Open(config Config) (*Authority, error) {
-	authority := &Authority{config: config, passwordSlots: make(chan struct{}, 1)}
+	authority := &Authority{config: config, passwords: newPasswordVerifier()}
 	authority.fileContents = authority.readFileContents()
 	authority.current.Store(&snapshot{})
 	if err := authority.Reload(); err != nil {

@@ -3,16 +3,12 @@ package auth
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"crypto/subtle"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"strings"
-
-	"golang.org/x/crypto/bcrypt"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/auth/certs"
@@ -60,7 +56,7 @@ func (a *Authority) selectResolver(ctx context.Context, current *snapshot, crede
 			return loaded.findPrincipal(errWrongPassword, func(user User) bool {
 				return user.Name == name && user.PasswordBcrypt == verified.PasswordBcrypt
 			})
-		}, a.verifyPassword(ctx, current, verified, password)
+		}, a.passwords.verifyPassword(ctx, verified, password)
 	}
 	if scheme, token, _ := strings.Cut(credentials.Authorization, " "); strings.EqualFold(scheme, "Bearer") {
 		hash := hashToken(token)
@@ -106,30 +102,4 @@ func (s *snapshot) findPrincipal(notFound error, matches func(User) bool) (*Prin
 		return nil, notFound
 	}
 	return &Principal{Name: user.Name, Grants: user.Grants}, nil
-}
-
-// verifyPassword runs bcrypt once per user and snapshot for the right password. The parameter user may be nil.
-func (a *Authority) verifyPassword(ctx context.Context, current *snapshot, user *User, password string) error {
-	if user == nil {
-		return errWrongPassword
-	}
-	digest := sha256.Sum256([]byte(password))
-	isCached := func() bool {
-		cached, found := current.verifiedPasswords.Load(user.Name)
-		return found && subtle.ConstantTimeCompare(cached.([]byte), digest[:]) == 1
-	}
-	if isCached() {
-		return nil
-	}
-	select {
-	case a.passwordSlots <- struct{}{}:
-		defer func() { <-a.passwordSlots }()
-	case <-ctx.Done():
-		return api.Errorf(api.CodeOverloaded, "the password check did not start: %v", ctx.Err())
-	}
-	if !isCached() && bcrypt.CompareHashAndPassword([]byte(user.PasswordBcrypt), []byte(password)) != nil {
-		return errWrongPassword
-	}
-	current.verifiedPasswords.Store(user.Name, digest[:])
-	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/internal/auth/certs"
+	"github.com/kolvana/realmlog/internal/auth/published"
 )
 
 // FleetRules is what headquarters has published for the realm of a node. It is immutable.
@@ -18,6 +19,8 @@ type FleetRules struct {
 	Users UsersFile
 	// Revocations has the issue time up to which the certificates of each target are revoked.
 	Revocations map[RevocationTarget]time.Time
+	// ForClients has the signed form of those that can cover a node of this realm.
+	ForClients published.Batch
 }
 
 // RevocationTarget selects the certificates of Realm. Name and Serial narrow the selection unless they are empty.

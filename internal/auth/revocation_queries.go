@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/internal/auth/certs"
+	"github.com/kolvana/realmlog/internal/auth/published"
 )
 
 // CheckCertificate returns an error if r revokes certificate.
@@ -35,3 +36,6 @@ func (a *Authority) SelectRevocations(realm string) map[RevocationTarget]time.Ti
 	current.revocationsByRealm.Store(realm, selected)
 	return selected
 }
+
+// GetClientRevocations returns FleetRules.ForClients.
+func (a *Authority) GetClientRevocations() published.Batch { return a.current.Load().fleet.ForClients }

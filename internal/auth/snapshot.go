@@ -39,7 +39,6 @@ type snapshot struct {
 
 	// The caches hold successes only, so the issued credentials bound their size.
 	verifiedCertificates sync.Map // DER string to *verifiedChain
-	verifiedPasswords    sync.Map // user name to the SHA-256 of the password
 	revocationsByRealm   sync.Map // realm to the result of Authority.SelectRevocations
 	revocationDigest     string
 	digestOnce           sync.Once

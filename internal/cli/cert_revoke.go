@@ -55,73 +55,74 @@ func (r *revokeFlags) formatTarget() string {
 func (r *revokeFlags) revokeCertificates(command *cobra.Command) error {
 	hasIssuer := !isMissingFile(filepath.Join(r.directory, "ca.key"))
 	isSent := isRealmSelected(command) || !hasIssuer && !command.Flags().Changed("dir")
-	var issuer *certs.Issuer
-	var records []certs.Record
+	var edit *revocationListEdit
 	if hasIssuer || !isSent || r.isDryRun {
-		var err error
-		if issuer, records, err = r.listRecords(); err != nil {
+		issuer, records, err := r.listRecords()
+		if err != nil {
 			return err
 		}
-		records = slices.DeleteFunc(records, func(record certs.Record) bool {
-			return record.Realm != r.request.Realm || !slices.Contains([]string{"", record.Name}, r.request.Name) || !slices.Contains([]string{"", record.Serial}, r.request.Serial)
-		})
+		if edit, err = newRevocationListEdit(issuer, records, r.request); err != nil {
+			return err
+		}
 	}
 	if !isSent {
 		if err := rejectCredentialFlags(command); err != nil {
 			return err
 		}
 	}
+	records := edit.selectRecords()
+	action := fmt.Sprintf("revoke %d certificates of realm %s permanently", len(records), r.request.Realm)
 	switch {
-	case len(records) == 0 && (!isSent || r.isDryRun):
+	case len(records) == 0 && (r.isDryRun || !isSent && !edit.mayBeEnrolled()):
 		return fmt.Errorf("no certificate of %q matches; see `realmlog cert list`; to revoke one that %s lacks, pass the --endpoint of headquarters", r.formatTarget(), r.directory)
 	case r.isDryRun:
 		return printCertificates(command, records)
-	case len(records) > 0:
-		return r.revokeRecords(command, issuer, records, isSent)
+	case len(records) == 0:
+		action = fmt.Sprintf("revoke the certificates of %s permanently", r.formatTarget())
+	default:
+		r.request.AllowUnknownRealm = true
 	}
-	if err := requireConfirmation(command, fmt.Sprintf("revoke the certificates of %s permanently", r.formatTarget())); err != nil {
+	if err := requireConfirmation(command, action); err != nil {
 		return err
 	}
-	revocation, err := r.sendRevocation(command)
-	if err != nil {
-		return err
-	}
-	return printRevocations(command, revocation, revocation)
-}
-
-// revokeRecords sends the revocation before it edits the list, which a local fleet reads, and which may revoke the sender.
-func (r *revokeFlags) revokeRecords(command *cobra.Command, issuer *certs.Issuer, records []certs.Record, isSent bool) error {
-	if err := requireConfirmation(command, fmt.Sprintf("revoke %d certificates of realm %s permanently", len(records), r.request.Realm)); err != nil {
-		return err
-	}
+	// The revocation is sent before the list is edited, which a local fleet reads, and which may revoke the sender.
+	var revocation api.Revocation
 	var sendErr error
-	if r.request.AllowUnknownRealm = true; isSent {
-		_, sendErr = r.sendRevocation(command)
+	if isSent {
+		revocation, sendErr = r.sendRevocation(command, edit)
 	}
-	if sendErr != nil && hasRealmFlag(command) {
+	switch {
+	case sendErr != nil && len(records) == 0:
+		return sendErr
+	case sendErr != nil && hasRealmFlag(command):
 		return fmt.Errorf("%w; %s is unchanged", sendErr, r.locateRevocations())
-	}
-	var names []string
-	if r.request.Serial == "" {
-		names = []string{r.formatTarget()}
-	}
-	if err := issuer.Revoke(records, names...); err != nil {
-		return err
-	}
-	if sendErr != nil {
+	case sendErr != nil:
 		fmt.Fprintf(command.ErrOrStderr(), "Warning: the revocation was not sent to REALMLOG_ENDPOINT: %v\n", sendErr)
+	}
+	if edit != nil {
+		var err error
+		if records, revocation, err = edit.apply(revocation); err != nil {
+			return err
+		}
 	}
 	if !isSent || sendErr != nil {
 		fmt.Fprintf(command.ErrOrStderr(), "Copy %s to a node of headquarters, which passes it on; or repeat this command with its --endpoint.\n", r.locateRevocations())
 	}
-	for index := range records {
-		records[index].Revoked = true
+	if node, isIssuer := certs.FindIssuerNode(r.request.Name); isIssuer && r.request.Serial == "" {
+		fmt.Fprintf(command.ErrOrStderr(), "Note: the intermediates that node %s has got after %s stay valid; to cover them, revoke that node and repeat this command.\n", node, formatTime(revocation.Time))
+	}
+	if len(records) == 0 {
+		return printRevocations(command, revocation, revocation)
 	}
 	return printCertificates(command, records)
 }
 
-func (r *revokeFlags) sendRevocation(command *cobra.Command) (revocation api.Revocation, err error) {
+func (r *revokeFlags) sendRevocation(command *cobra.Command, edit *revocationListEdit) (revocation api.Revocation, err error) {
 	err = withClient(command, "", func(ctx context.Context, connection *client.Client) (err error) {
+		// The revocation may cover the credentials of this connection.
+		if edit != nil {
+			edit.fetchOtherRealm(ctx, connection)
+		}
 		if revocation, err = connection.RevokeCertificates(ctx, r.request); err == nil {
 			r.reportUnknownNode(command, connection)
 			reportDelayedSites(command, connection)
@@ -147,7 +148,7 @@ func (r *revokeFlags) reportUnknownNode(command *cobra.Command, connection *clie
 			names = append(names, mirror.Health.Nodes[index].Name)
 		}
 	}
-	if r.request.Name != "" && len(names) > 0 && !slices.Contains(names, r.request.Name) {
+	if _, isIssuer := certs.FindIssuerNode(r.request.Name); !isIssuer && r.request.Name != "" && len(names) > 0 && !slices.Contains(names, r.request.Name) {
 		fmt.Fprintf(command.ErrOrStderr(), "Note: %q is revoked, but is not among the current nodes of %s: %q\n", r.request.Name, r.request.Realm, names)
 	}
 }

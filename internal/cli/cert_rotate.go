@@ -40,8 +40,13 @@ func (c *certFlags) newRotateStartCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			hadPathLimit := issuer.Roots()[0].MaxPathLenZero
 			if err := issuer.StartRotation(); err != nil {
 				return err
+			}
+			if hadPathLimit {
+				fmt.Fprintln(command.ErrOrStderr(), "Note: the previous ca.crt allows no cross certificate. Nodes, workers and commands of this release ignore that; "+
+					"give the new file to all other programs before a node gets a certificate of the new root.")
 			}
 			return c.printRoots(command, issuer, "\nThen issue their certificates again, and run `realmlog cert delegate`.")
 		},

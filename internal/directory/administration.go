@@ -61,6 +61,13 @@ func (d *Directory) RevokeCertificates(ctx context.Context, request api.RevokeRe
 	if err == nil && request.Serial != "" {
 		revocation.Serial, err = normalizeSerial(request.Serial)
 	}
+	if err == nil && revocation.Serial != "" && d.log.FindEnrolledName != nil {
+		// All certificates of an enrolled machine have one key.
+		var name string
+		if name, err = d.log.FindEnrolledName(ctx, request.Realm, request.Name, revocation.Serial); name != "" {
+			revocation.Name, revocation.Serial = name, ""
+		}
+	}
 	if err != nil {
 		return api.Revocation{}, err
 	}
@@ -72,13 +79,30 @@ func (d *Directory) RevokeCertificates(ctx context.Context, request api.RevokeRe
 	changes := make([]change, len(revocations))
 	for index, revocation := range revocations {
 		changes[index].entry = &pb.Entry{RequestId: request.ID, Value: &pb.Entry_Revocation{Revocation: revocation}}
+		changes[index].prepare = func(entry, previous *pb.Entry) error {
+			d.limitIssuerRevocation(entry, previous)
+			return d.checkRevocationTarget(request)
+		}
 	}
-	changes[0].prepare = func(_, _ *pb.Entry) error { return d.checkRevocationTarget(request) }
 	published, err := d.publishChanges(ctx, changes...)
 	if err != nil {
 		return api.Revocation{}, err
 	}
 	return describeRevocation(published), nil
+}
+
+// limitIssuerRevocation ends the revocation of issuer-NODE at that of NODE, if there is one.
+// The later intermediates belong to a replacement with the same name.
+func (d *Directory) limitIssuerRevocation(entry, previous *pb.Entry) {
+	revocation := entry.GetRevocation()
+	node, isIssuer := certs.FindIssuerNode(revocation.Name)
+	if !isIssuer || revocation.Serial != "" || revocation.Realm != d.config.Realm && revocation.Realm != d.config.Standby {
+		return
+	}
+	key := formatKey(&pb.Entry{Value: &pb.Entry_Revocation{Revocation: &pb.Revocation{Realm: revocation.Realm, Name: node}}})
+	if revoked := d.findRecord(key); revoked != nil {
+		entry.Version = max(revoked.entry.Version, previous.GetVersion()+1)
+	}
 }
 
 func normalizeSerial(text string) (string, error) {
@@ -233,7 +257,23 @@ func (d *Directory) SetLinkSetting(ctx context.Context, request api.SetLinkReque
 // ListRevocations implements api.Administration.
 func (d *Directory) ListRevocations(ctx context.Context, request api.PageRequest) (list api.RevocationList, err error) {
 	list.Revocations, list.Next, err = listPage(ctx, d, revocationPrefix, request, describeRevocation)
+	if err == nil && request.After == "" {
+		list.ConfirmedRealms = d.listConfirmedRealms()
+	}
 	return list, err
+}
+
+// listConfirmedRealms returns the other realms of which a node has saved all that this node has for it.
+func (d *Directory) listConfirmedRealms() (realms []string) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for open := range d.sessions {
+		if !open.isPeer() && open.hasSavedAll() {
+			realms = append(realms, open.remote.Realm)
+		}
+	}
+	slices.Sort(realms)
+	return slices.Compact(realms)
 }
 
 // ListUsers implements api.Administration.

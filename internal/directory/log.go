@@ -38,6 +38,8 @@ type Realm struct {
 	// Now is the realm clock.
 	Now        func() time.Time
 	IsMirrored func(realm string) bool
+	// FindEnrolledName, unless nil, returns the name of the enrolled machine of realm that has name, or else serial. The result is "" for none.
+	FindEnrolledName func(ctx context.Context, realm, name, serial string) (string, error)
 }
 
 // replicatedLog is the stream in which the authority commits its records, without their passwords.

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"crypto/x509"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -23,9 +22,6 @@ const (
 	userPrefix        = "user/"
 	linkSettingPrefix = "link/"
 )
-
-// signatureContext keeps a node's signature of a record from being valid in another protocol.
-const signatureContext = "realmlog directory record\x00"
 
 // record is a decoded pb.Record. It is immutable.
 type record struct {
@@ -69,7 +65,7 @@ func formatKey(entry *pb.Entry) string {
 }
 
 func (r *record) formatSignedMessage() []byte {
-	return append(binary.BigEndian.AppendUint64([]byte(signatureContext), uint64(r.signingTime)), r.encoded...)
+	return pb.FormatSignedMessage(r.encoded, r.signingTime)
 }
 
 func computeCommitment(passwordBcrypt string) []byte {

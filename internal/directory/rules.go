@@ -7,8 +7,12 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/auth"
+	"github.com/kolvana/realmlog/internal/auth/certs"
+	"github.com/kolvana/realmlog/internal/auth/published"
 	pb "github.com/kolvana/realmlog/internal/directory/directorypb"
 )
 
@@ -36,9 +40,13 @@ func (d *Directory) isLocalUser(r *record) bool {
 func (d *Directory) buildRulesLocked() auth.FleetRules {
 	rules := auth.FleetRules{Revocations: map[auth.RevocationTarget]time.Time{}}
 	d.isEnforcedUser = map[string]bool{}
+	var clientRecords []*record
 	for _, r := range d.records {
 		if revocation := r.entry.GetRevocation(); revocation != nil {
 			rules.Revocations[auth.RevocationTarget{Realm: revocation.Realm, Name: revocation.Name, Serial: revocation.Serial}] = time.Unix(0, r.entry.Version)
+			if d.concernsClients(revocation) {
+				clientRecords = append(clientRecords, r)
+			}
 		}
 		if user := r.entry.GetUser(); d.isLocalUser(r) {
 			grants, err := parseGrants(user.Grants)
@@ -52,7 +60,19 @@ func (d *Directory) buildRulesLocked() auth.FleetRules {
 			})
 		}
 	}
+	if len(clientRecords) > 0 {
+		slices.SortFunc(clientRecords, func(a, b *record) int { return cmp.Compare(a.key, b.key) })
+		encoded, _ := proto.Marshal(encodeBatch(d.config.Authority, clientRecords)) // Its only text is a valid realm.
+		rules.ForClients = published.NewBatch(encoded)
+	}
 	return rules
+}
+
+// concernsClients reports whether revocation can cover a certificate that a node of this realm has presented to its clients.
+func (d *Directory) concernsClients(revocation *pb.Revocation) bool {
+	_, isIssuer := certs.FindIssuerNode(revocation.Name)
+	pair := []string{d.config.Authority, d.config.Standby}
+	return revocation.Realm == d.config.Realm || isIssuer || slices.Contains(pair, d.config.Realm) && slices.Contains(pair, revocation.Realm)
 }
 
 func parseGrants(texts []string) ([]auth.Grant, error) {

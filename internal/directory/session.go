@@ -107,7 +107,7 @@ func (s *session) queueView(view *record) {
 func (s *session) hasSavedAll() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.remoteSummary != nil && len(s.queued) == 0 && s.acknowledgedBatchCount == s.sentBatchCount
+	return s.remoteSummary != nil && s.remoteSummary.Authority == s.directory.config.Authority && len(s.queued) == 0 && s.acknowledgedBatchCount == s.sentBatchCount
 }
 
 func selectBucket(key string) uint32 { return crc32.ChecksumIEEE([]byte(key)) % bucketCount }
@@ -301,11 +301,8 @@ func (s *session) mergeBatch(batch *pb.Batch) (isAccepted bool, err error) {
 	return refusal == nil, nil
 }
 
-// recordProgress acknowledges the batch of message to a peer if isSaved, and records the peer's acknowledgment.
+// recordProgress acknowledges the batch of message if isSaved, and records the other end's acknowledgment.
 func (s *session) recordProgress(message *pb.Message, isSaved bool) {
-	if !s.isPeer() {
-		return
-	}
 	defer s.directory.acknowledged.Broadcast()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -313,7 +310,8 @@ func (s *session) recordProgress(message *pb.Message, isSaved bool) {
 	if message.Batch != nil {
 		s.receivedBatchCount++
 	}
-	if isSaved {
+	// An acknowledgment covers all earlier batches. A peer needs one only for the latest password.
+	if isSaved && (s.isPeer() || !s.hasRefusal) {
 		s.savedBatchCount = s.receivedBatchCount
 		notify.Signal(s.sendDue)
 	}

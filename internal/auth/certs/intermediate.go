@@ -7,12 +7,16 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
 )
 
-const intermediateValidity = 2 * DefaultValidity
+const (
+	intermediateValidity = 2 * DefaultValidity
+	issuerNamePrefix     = "issuer-"
+)
 
 // Intermediate is a CA that a node of headquarters holds. Its certificate has name constraints
 // that exclude the realms of headquarters, so no verifier accepts what it signs for them.
@@ -35,7 +39,7 @@ type Delegation struct {
 //
 // Its name is issuer-NODE. So the revocation of a replaced node does not invalidate the certificates that it has issued.
 func (i *Issuer) Delegate(delegation Delegation, node string, publicKey crypto.PublicKey) ([]*x509.Certificate, error) {
-	template, err := Leaf{Subject: Subject{Realm: delegation.Realm, Kind: KindIssuer, Name: "issuer-" + node}, IssueTime: delegation.Time}.newTemplate()
+	template, err := Leaf{Subject: Subject{Realm: delegation.Realm, Kind: KindIssuer, Name: issuerNamePrefix + node}, IssueTime: delegation.Time}.newTemplate()
 	if err != nil {
 		return nil, err
 	}
@@ -48,7 +52,20 @@ func (i *Issuer) Delegate(delegation Delegation, node string, publicKey crypto.P
 	template.KeyUsage, template.ExtKeyUsage = x509.KeyUsageCertSign, nil
 	template.IsCA, template.BasicConstraintsValid, template.MaxPathLenZero = true, true, true
 	template.ExcludedURIDomains = excluded
-	return i.signAndRecord(template, publicKey, intermediateValidity)
+	chain, err := i.signAndRecord(template, publicKey, intermediateValidity)
+	if err != nil {
+		return nil, err
+	}
+	// Firefox refuses every certificate below a constraint on URIs, so it gets a second path. Roots.Verify
+	// requires the usage for clients, and so accepts only the first. No other verifier reads the realm.
+	template.ExcludedURIDomains, template.ExtKeyUsage = nil, []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}
+	serverOnly, err := signCertificate(template, publicKey, i.roots[0], i.keys[0])
+	return slices.Insert(chain, 1, serverOnly), err
+}
+
+// FindIssuerNode returns NODE if name is issuer-NODE, which is that of the node's intermediates.
+func FindIssuerNode(name string) (node string, isIssuer bool) {
+	return strings.CutPrefix(name, issuerNamePrefix)
 }
 
 // ReadIntermediate reads the file of Intermediate.Write.

@@ -154,8 +154,7 @@ func (i *Issuer) signAndRecord(template *x509.Certificate, publicKey crypto.Publ
 // selectIssueTime keeps a clock that was set back from issuing a certificate that a name revocation covers.
 func (i *Issuer) selectIssueTime(subject Subject) time.Time {
 	// An unreadable list does not prevent a renewal. List and Revoke report it.
-	revocations, _ := ReadRevocations(i.revocationsPath(), i.roots...)
-	if revokedAt := revocations.findRevocationTime(subject); !time.Now().After(revokedAt) {
+	if revokedAt, _ := i.FindRevocationTime(subject); !time.Now().After(revokedAt) {
 		return revokedAt.Add(time.Nanosecond)
 	}
 	return time.Now()

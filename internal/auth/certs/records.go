@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/rand"
 	"crypto/x509"
+	"fmt"
 	"math/big"
 	"os"
 	"path/filepath"
@@ -18,6 +19,8 @@ type Record struct {
 	Serial  string    `json:"serial"`
 	Expires time.Time `json:"expires"`
 	Revoked bool      `json:"revoked"`
+	// IssueTime is what a revocation by name is compared with.
+	IssueTime time.Time `json:"-"`
 
 	serialNumber   *big.Int
 	hasCurrentRoot bool
@@ -50,7 +53,7 @@ func (i *Issuer) List() ([]Record, error) {
 		}
 		serialNumber := certificate.SerialNumber
 		records = append(records, Record{
-			Subject: subject, Serial: formatSerial(serialNumber), Expires: certificate.NotAfter,
+			Subject: subject, Serial: formatSerial(serialNumber), Expires: certificate.NotAfter, IssueTime: ParseIssueTime(certificate),
 			Revoked: revocations.CheckCertificate(certificate) != nil, serialNumber: serialNumber,
 			hasCurrentRoot: bytes.Equal(certificate.RawIssuer, i.roots[0].RawSubject),
 		})
@@ -64,17 +67,44 @@ func (i *Issuer) List() ([]Record, error) {
 // Revoke adds records, which List returned, to the revocation list. It joins several lists in that file into one.
 // It also revokes all certificates issued so far for names, each of which is REALM or REALM/NAME.
 func (i *Issuer) Revoke(records []Record, names ...string) error {
+	return i.RevokeUntil(time.Now(), records, names...)
+}
+
+// NewSerialRecord returns a Record with which Revoke adds the hexadecimal number serial, whoever has issued its certificate.
+func NewSerialRecord(subject Subject, serial string) (Record, error) {
+	number, isValid := new(big.Int).SetString(serial, 16)
+	if !isValid || number.Sign() <= 0 || len(number.Bytes()) > serialBytes {
+		return Record{}, fmt.Errorf("serial %.80q must be a hexadecimal number of at most %d digits", serial, 2*serialBytes)
+	}
+	return Record{Subject: subject, Serial: formatSerial(number), serialNumber: number}, nil
+}
+
+// FindRevocationTime returns the issue time up to which the list revokes the name of subject, or the zero time.
+func (i *Issuer) FindRevocationTime(subject Subject) (time.Time, error) {
+	revocations, err := ReadRevocations(i.revocationsPath(), i.roots...)
+	return revocations.findRevocationTime(subject), err
+}
+
+// RevokeUntil is Revoke for the certificates of names that were issued up to lastIssueTime.
+func (i *Issuer) RevokeUntil(lastIssueTime time.Time, records []Record, names ...string) error {
 	// Without the lock, one of two concurrent calls would overwrite the other's entries.
 	lock, err := lockFile(i.revocationsPath() + ".lock")
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	return i.addRevocations(records, names)
+	var serials []*big.Int
+	for _, record := range records {
+		serials = append(serials, record.serialNumber)
+	}
+	for _, name := range names {
+		serials = append(serials, formatNameRevocation(name, lastIssueTime))
+	}
+	return i.addRevocations(serials...)
 }
 
 // addRevocations requires the lock of the list.
-func (i *Issuer) addRevocations(records []Record, names []string) error {
+func (i *Issuer) addRevocations(serials ...*big.Int) error {
 	revocations, err := ReadRevocations(i.revocationsPath(), i.roots...)
 	if err != nil {
 		return err
@@ -87,11 +117,8 @@ func (i *Issuer) addRevocations(records []Record, names []string) error {
 			lastNumber = list.Number
 		}
 	}
-	for _, record := range records {
-		entries = append(entries, x509.RevocationListEntry{SerialNumber: record.serialNumber, RevocationTime: time.Now()})
-	}
-	for _, name := range names {
-		entries = append(entries, x509.RevocationListEntry{SerialNumber: formatNameRevocation(name, time.Now()), RevocationTime: time.Now()})
+	for _, serial := range serials {
+		entries = append(entries, x509.RevocationListEntry{SerialNumber: serial, RevocationTime: time.Now()})
 	}
 	slices.SortStableFunc(entries, func(a, b x509.RevocationListEntry) int { return a.SerialNumber.Cmp(b.SerialNumber) })
 	entries = slices.CompactFunc(entries, func(a, b x509.RevocationListEntry) bool { return a.SerialNumber.Cmp(b.SerialNumber) == 0 })

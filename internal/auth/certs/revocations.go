@@ -107,9 +107,17 @@ func (r Revocations) CheckCertificate(certificate *x509.Certificate) error {
 	// A certificate without a valid subject has no name revocation.
 	subject, _ := ParseSubject(certificate)
 	if r.hasSerial(certificate.SerialNumber) || !ParseIssueTime(certificate).After(r.findRevocationTime(subject)) {
-		return fmt.Errorf("certificate %s of %q is revoked", formatSerial(certificate.SerialNumber), certificate.Subject.CommonName)
+		return NewRevokedError(certificate)
 	}
 	return nil
+}
+
+// ErrRevoked is in every error of NewRevokedError.
+var ErrRevoked = errors.New("revoked")
+
+// NewRevokedError returns the refusal of certificate.
+func NewRevokedError(certificate *x509.Certificate) error {
+	return fmt.Errorf("certificate %s of %q is %w", formatSerial(certificate.SerialNumber), certificate.Subject.CommonName, ErrRevoked)
 }
 
 func (r Revocations) hasSerial(serialNumber *big.Int) bool {

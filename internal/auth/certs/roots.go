@@ -62,6 +62,25 @@ func (r Roots) NewPool() *x509.CertPool {
 	return pool
 }
 
+// newPoolFor is NewPool for verifying chain. A root of format version 2 has a path length of 0, which the cross
+// certificate of a rotation exceeds. Only that root's key can sign one, so the limit is ignored for such a chain.
+func (r Roots) newPoolFor(chain []*x509.Certificate) *x509.CertPool {
+	if !slices.ContainsFunc(chain, mayBeCrossCertificate) {
+		return r.NewPool()
+	}
+	return r.RemovePathLimits().NewPool()
+}
+
+// RemovePathLimits returns copies of the roots without a path length.
+func (r Roots) RemovePathLimits() (unlimited Roots) {
+	for _, root := range r {
+		copied := *root
+		copied.MaxPathLen, copied.MaxPathLenZero = -1, false
+		unlimited = append(unlimited, &copied)
+	}
+	return unlimited
+}
+
 // Verify checks the signatures, expiry and name constraints of chain, whose first certificate is that of a node or
 // a client, and returns its path to a root. checkRevocation must accept every certificate of the path below the root.
 func (r Roots) Verify(chain []*x509.Certificate, checkRevocation func(*x509.Certificate) error) ([]*x509.Certificate, error) {
@@ -72,7 +91,7 @@ func (r Roots) Verify(chain []*x509.Certificate, checkRevocation func(*x509.Cert
 		return nil, fmt.Errorf("the certificate of %q is a CA's, not a node's or client's", chain[0].Subject.CommonName)
 	}
 	paths, err := chain[0].Verify(x509.VerifyOptions{
-		Roots: r.NewPool(), Intermediates: Roots(chain[1:]).NewPool(),
+		Roots: r.newPoolFor(chain), Intermediates: Roots(chain[1:]).NewPool(),
 		// Every certificate of a node or client has this usage.
 		KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	})

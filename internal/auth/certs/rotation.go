@@ -87,7 +87,7 @@ func (i *Issuer) StartRotation() error {
 	if err := WritePublicFile(filepath.Join(i.directory, crossFileName), EncodeCertificates(cross)); err != nil {
 		return err
 	}
-	if err := i.addRevocations(nil, nil); err != nil {
+	if err := i.addRevocations(); err != nil {
 		return err
 	}
 	return i.writeRoots()
@@ -122,14 +122,14 @@ func (i *Issuer) FinishRotation() error {
 		return errors.New("the CA is not being rotated; `realmlog cert rotate start` begins a rotation")
 	}
 	// The new root must also sign the entries of a list that was appended to the file.
-	if err := i.addRevocations(nil, nil); err != nil {
+	if err := i.addRevocations(); err != nil {
 		return err
 	}
 	i.roots, i.keys, i.crossChain = i.roots[:1], i.keys[:1], nil
 	if err := i.writeRoots(); err != nil {
 		return err
 	}
-	if err := i.addRevocations(nil, nil); err != nil {
+	if err := i.addRevocations(); err != nil {
 		return err
 	}
 	if err := WriteKeys(locateCAFiles(i.directory).Key, i.keys...); err != nil {
@@ -143,9 +143,7 @@ func (i *Issuer) FinishRotation() error {
 func (r Roots) SelectSuccessors(offered Roots, evidence []*x509.Certificate) (successors Roots) {
 	trusted := slices.Clone(r)
 	for _, certificate := range evidence {
-		// An Intermediate has a path length of 0.
-		isCross := certificate.IsCA && !certificate.MaxPathLenZero
-		if isCross && slices.ContainsFunc(r, func(root *x509.Certificate) bool { return certificate.CheckSignatureFrom(root) == nil }) {
+		if mayBeCrossCertificate(certificate) && slices.ContainsFunc(r, func(root *x509.Certificate) bool { return certificate.CheckSignatureFrom(root) == nil }) {
 			trusted = append(trusted, certificate)
 		}
 	}
@@ -155,4 +153,9 @@ func (r Roots) SelectSuccessors(offered Roots, evidence []*x509.Certificate) (su
 		}
 	}
 	return successors
+}
+
+// mayBeCrossCertificate is false for an Intermediate, which has a path length of 0.
+func mayBeCrossCertificate(certificate *x509.Certificate) bool {
+	return certificate.IsCA && !certificate.MaxPathLenZero
 }

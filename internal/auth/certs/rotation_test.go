@@ -7,6 +7,7 @@ import (
 	"math/big"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -114,4 +115,22 @@ func TestRotationOverlapsAndKeepsRevocations(t *testing.T) {
 	keys, err := ParseKeys(content)
 	require.NoError(t, err)
 	require.Len(t, keys, 1)
+}
+
+func TestUnchangedRootOfFormat2AcceptsTheCertificatesOfARotation(t *testing.T) {
+	issuer := createFormat2Issuer(t)
+	original := reopenIssuer(t, issuer).roots
+	require.NoError(t, issuer.StartRotation())
+	require.NoError(t, verifyChain(issuer, original, issueChain(t, issuer, "during")))
+	require.NoError(t, verifyChain(issuer, original, issueSiteChain(t, issuer)))
+}
+
+func TestEnrolledNodeHasAPathWithoutURIConstraintsOnlyAsAServer(t *testing.T) {
+	issuer, err := CreateIssuer(t.TempDir())
+	require.NoError(t, err)
+	// Firefox finds no path through a certificate with such a constraint.
+	chain := slices.DeleteFunc(issueSiteChain(t, issuer), func(certificate *x509.Certificate) bool { return len(certificate.ExcludedURIDomains) > 0 })
+	_, err = chain[0].Verify(x509.VerifyOptions{Roots: issuer.roots.NewPool(), Intermediates: Roots(chain[1:]).NewPool()})
+	require.NoError(t, err)
+	require.ErrorContains(t, verifyChain(issuer, issuer.roots, chain), "incompatible key usage")
 }

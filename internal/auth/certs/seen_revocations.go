@@ -54,7 +54,7 @@ func (s *SeenRevocations) Load() (Roots, Revocations, error) {
 
 // mergeSavedCopies adds the saved copies to applied, and replaces them by one if they do not cover it.
 func (s *SeenRevocations) mergeSavedCopies() error {
-	directory, err := locateStateDirectory()
+	directory, err := LocateStateDirectory()
 	if err != nil {
 		return err
 	}
@@ -97,8 +97,8 @@ func readSavedCopies(directory string, roots Roots) (saved Revocations, paths []
 	return saved, paths, err
 }
 
-// locateStateDirectory follows systemd, and then the XDG Base Directory Specification.
-func locateStateDirectory() (string, error) {
+// LocateStateDirectory follows systemd, and then the XDG Base Directory Specification.
+func LocateStateDirectory() (string, error) {
 	if directory, _, _ := strings.Cut(os.Getenv("STATE_DIRECTORY"), ":"); directory != "" {
 		return directory, nil
 	}

@@ -617,7 +617,7 @@ type Message struct {
 	RevocationLists []byte `protobuf:"bytes,3,opt,name=revocation_lists,json=revocationLists,proto3" json:"revocation_lists,omitempty"`
 	// True once the sender has sent all that the first Summary asked for.
 	IsComplete bool `protobuf:"varint,4,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
-	// The count of batches that the sender has saved. Only peers send it.
+	// The count of batches that the sender has saved. Format version 3 sends it only to peers.
 	SavedBatchCount uint64 `protobuf:"varint,5,opt,name=saved_batch_count,json=savedBatchCount,proto3" json:"saved_batch_count,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/kolvana/realmlog/internal/auth"
+	"github.com/kolvana/realmlog/internal/auth/published"
 	"github.com/kolvana/realmlog/internal/protoconv"
 )
 
@@ -60,7 +61,17 @@ func (i interceptor) interceptUnary(ctx context.Context, request any, info *grpc
 		return nil, err
 	}
 	defer release()
+	i.sendRevocations(ctx)
 	return handle(authenticated, request)
+}
+
+// sendRevocations requires an authenticated call, because the certificates of the signers have addresses.
+func (i interceptor) sendRevocations(ctx context.Context) {
+	if batch := i.authority.GetClientRevocations(); batch.Digest != "" {
+		if known := metadata.ValueFromIncomingContext(ctx, published.DigestKey); len(known) > 0 && known[0] != batch.Digest {
+			_ = grpc.SetTrailer(ctx, metadata.Pairs(published.BatchKey, batch.Encoded)) // It fails only outside a call.
+		}
+	}
 }
 
 func (i interceptor) interceptStream(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {

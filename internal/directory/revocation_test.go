@@ -1,0 +1,120 @@
+package directory
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/client"
+	"github.com/kolvana/realmlog/internal/auth/certs"
+	"github.com/kolvana/realmlog/internal/auth/published"
+	pb "github.com/kolvana/realmlog/internal/directory/directorypb"
+)
+
+// enrollNode returns the chain of a node of site-1, from a new intermediate of the node issuerNode.
+func (f *testFleet) enrollNode(issuerNode, name string) []*x509.Certificate {
+	f.advanceTime(time.Second)
+	key, err := certs.GenerateKey()
+	require.NoError(f, err)
+	chain, err := f.issuer.Delegate(certs.Delegation{Realm: "hq", Time: time.Now()}, issuerNode, key.Public())
+	require.NoError(f, err)
+	leaf := certs.Leaf{Subject: certs.Subject{Realm: "site-1", Kind: certs.KindNode, Name: name}, IssueTime: time.Now()}
+	chain, err = (&certs.Intermediate{Chain: chain, Key: key}).Sign(leaf, key.Public(), time.Now().Add(time.Hour))
+	require.NoError(f, err)
+	return chain
+}
+
+func TestClientRefusesANodeThatOnlyHeadquartersHasRevoked(t *testing.T) {
+	stateDirectory := t.TempDir()
+	t.Setenv("STATE_DIRECTORY", stateDirectory)
+	runFleetTest(t, func(f *testFleet) {
+		hq, peer, stolen := f.addNode("hq", "hq-1"), f.addNode("site-1", "a"), f.addNode("site-1", "b")
+		enrolled := f.enrollNode("hq-2", "c")
+		config, err := client.LoadTLS(client.TLSFiles{CA: filepath.Join(f.certificateDirectory, certs.CAFileName)})
+		require.NoError(f, err)
+		verify := func(chain []*x509.Certificate) error {
+			return config.VerifyConnection(tls.ConnectionState{PeerCertificates: chain})
+		}
+		learn := func(batch published.Batch) {
+			require.NoError(f, published.Save(batch, f.readChain(peer.files), f.issuer.Roots()[0]))
+		}
+
+		entry, err := proto.Marshal(&pb.Entry{Version: time.Now().UnixNano(), Value: &pb.Entry_Revocation{Revocation: &pb.Revocation{Realm: "site-1"}}})
+		require.NoError(f, err)
+		forged, _ := stolen.signRecord(record{encoded: entry}, time.Now())
+		encoded, err := proto.Marshal(encodeBatch("site-1", []*record{forged}))
+		require.NoError(f, err)
+		learn(published.NewBatch(encoded))
+		require.NoError(f, verify(f.readChain(stolen.files)))
+
+		f.connectNodes(peer, hq, 0)
+		f.revokeName(hq, "site-1", "b")
+		f.revokeName(hq, "hq", "issuer-hq-2")
+		f.advanceTime(time.Second)
+		learn(peer.authority.GetClientRevocations())
+		require.ErrorIs(f, verify(f.readChain(stolen.files)), certs.ErrRevoked)
+		require.ErrorIs(f, verify(enrolled), certs.ErrRevoked)
+		require.NoError(f, verify(f.readChain(peer.files)))
+		require.NoError(f, verify(f.readChain(f.issueCertificate("site-1", "b"))))
+		saved, err := os.ReadDir(filepath.Join(stateDirectory, "published", certs.ComputeFingerprint(f.issuer.Roots()[0])))
+		require.NoError(f, err)
+		require.Len(f, saved, 3, "the issuer is revoked under both names of headquarters")
+
+		// The CA's list undoes what a stolen node of headquarters has signed.
+		require.NoError(f, f.issuer.Revoke(nil, "hq/hq-1"))
+		require.NoError(f, verify(enrolled))
+	})
+}
+
+func TestIssuerRevocationSparesTheIntermediatesOfAReplacementWithTheSameName(t *testing.T) {
+	runFleetTest(t, func(f *testFleet) {
+		hq := f.addNode("hq", "hq-1")
+		before := f.enrollNode("hq-2", "a")
+		f.revokeName(hq, "hq", "hq-2")
+		after := f.enrollNode("hq-2", "b")
+		for range 2 {
+			f.revokeName(hq, "hq", "issuer-hq-2")
+			require.ErrorContains(f, hq.authority.CheckSigner("site-1", before), "is revoked")
+			require.NoError(f, hq.authority.CheckSigner("site-1", after))
+		}
+		f.revokeName(hq, "hq", "hq-2")
+		f.revokeName(hq, "hq", "issuer-hq-2")
+		require.ErrorContains(f, hq.authority.CheckSigner("site-1", after), "is revoked")
+	})
+}
+
+func TestRevocationBySerialCoversEveryCertificateOfAnEnrolledMachine(t *testing.T) {
+	runFleetTest(t, func(f *testFleet) {
+		hq := f.addNode("hq", "hq-1")
+		first, renewed := f.enrollNode("hq-1", "a"), f.enrollNode("hq-1", "a")
+		hq.log.FindEnrolledName = func(context.Context, string, string, string) (string, error) { return "a", nil }
+		_, err := hq.RevokeCertificates(f.Context(), api.RevokeRequest{Realm: "site-1", Serial: first[0].SerialNumber.Text(16)})
+		require.NoError(f, err)
+		require.ErrorContains(f, hq.authority.CheckSigner("site-1", renewed), "is revoked")
+	})
+}
+
+func TestSiteConfirmsAChangeOnlyOnceItHasSavedIt(t *testing.T) {
+	runFleetTest(t, func(f *testFleet) {
+		hq := f.addNode("hq", "hq-1")
+		f.connectNodes(f.addNode("site-1", "a"), hq, 0)
+		f.connectNodes(f.addNode("site-2", "a"), hq, time.Minute)
+		f.advanceTime(time.Hour)
+		f.revokeName(hq, "site-3", "a")
+		for _, expected := range [][]string{{"site-1"}, {"site-1", "site-2"}} {
+			f.advanceTime(time.Second)
+			list, err := hq.ListRevocations(f.Context(), api.PageRequest{})
+			require.NoError(f, err)
+			require.Equal(f, expected, list.ConfirmedRealms)
+			f.advanceTime(time.Hour)
+		}
+	})
+}

@@ -1,0 +1,75 @@
+package security_test
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/internal/auth/certs"
+	"github.com/kolvana/realmlog/test/harness"
+)
+
+func TestCommandsLearnOfARevokedNodeFromItsPeer(t *testing.T) {
+	t.Parallel()
+	f := fixture{harness.Start(t, harness.Options{TLS: true, Shape: harness.Shape{Sites: 1, Nodes: 3, HQNodes: 1}}), t}
+	admin := f.Certificates().AdminLogin()
+	callNode := func(name string) harness.CommandResult {
+		return harness.RunCommand(t, "status", "--no-discovery", "--endpoint", f.Node(name).GRPCAddress, "--ca", admin.CA, "--token-file", admin.TokenFile)
+	}
+	require.Zero(t, callNode("site-01-3").ExitCode)
+	// The directory has no CA, so revoked.crl stays as it is.
+	f.sendCommand("hq", "cert", "revoke", "site-01/site-01-3", "--yes", "--dir", t.TempDir())
+	f.waitForRevocations("site-01-1", 1)
+	harness.WaitUntil(t, func(context.Context) error {
+		if result := callNode("site-01-1"); result.ExitCode != 0 {
+			return errors.New(result.Stderr)
+		}
+		return nil
+	})
+	require.Regexp(t, `site-01-3\W+ is revoked`, callNode("site-01-3").Stderr)
+}
+
+func TestRevocationListCoversBothCertificatesOfADataCentreNodeAndNoLaterIntermediate(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	issuer, err := certs.CreateIssuer(directory)
+	require.NoError(t, err)
+	for _, realm := range []string{"hq", "standby", "site-1"} {
+		_, err := issuer.Issue(certs.Subject{Realm: realm, Kind: certs.KindNode, Name: "first"}, nil, certs.DefaultValidity)
+		require.NoError(t, err)
+	}
+	key, err := certs.GenerateKey()
+	require.NoError(t, err)
+	delegate := func() *certs.Intermediate {
+		chain, err := issuer.Delegate(certs.Delegation{Realm: "hq", Time: time.Now()}, "first", key.Public())
+		require.NoError(t, err)
+		return &certs.Intermediate{Chain: chain, Key: key}
+	}
+	stolen := delegate()
+	runCommand(t, "cert", "revoke", "hq/first", "--yes", "--dir", directory)
+	current := delegate()
+	runCommand(t, "cert", "revoke", "hq/issuer-first", "--yes", "--dir", directory)
+	records, err := issuer.List()
+	require.NoError(t, err)
+	require.Len(t, records, 5)
+	for _, record := range records {
+		require.Equal(t, record.Realm != "site-1" && record.Serial != current.Chain[0].SerialNumber.Text(16), record.Revoked, record)
+	}
+
+	leaf := certs.Leaf{Subject: certs.Subject{Realm: "site-2", Kind: certs.KindNode, Name: "site-2-node-1"}, IssueTime: time.Now()}
+	verifyEnrolled := func(intermediate *certs.Intermediate) error {
+		chain, err := intermediate.Sign(leaf, key.Public(), time.Now().Add(time.Hour))
+		require.NoError(t, err)
+		list, err := certs.ReadRevocations(filepath.Join(directory, certs.RevocationsFileName), issuer.Roots()...)
+		require.NoError(t, err)
+		return extractError(issuer.Roots().Verify(chain, list.CheckCertificate))
+	}
+	require.ErrorIs(t, verifyEnrolled(stolen), certs.ErrRevoked)
+	require.NoError(t, verifyEnrolled(current))
+	runCommand(t, "cert", "revoke", "site-2/site-2-node-1", "--yes", "--dir", directory)
+	require.ErrorIs(t, verifyEnrolled(current), certs.ErrRevoked)
+}
