@@ -163,6 +163,18 @@ func TestClientUsesAFollowerWhileOnlyItCannotReachTheLeader(t *testing.T) {
 	waitForNode(t, connection, "node-0")
 }
 
+func TestClientThatMayNotUseTheLeaderLeavesAFullFollower(t *testing.T) {
+	t.Parallel()
+	realm := startFakeRealm(t, "site", echoAppend)
+	connection := openClient(t, client.Config{Endpoints: []string{realm.members[1].GRPCAddress, realm.members[2].GRPCAddress}, DisableDiscovery: true})
+	for _, fullIndex := range []int{1, 2} {
+		realm.nodes[fullIndex].isFull.Store(true)
+		realm.nodes[3-fullIndex].isFull.Store(false)
+		realm.termChanged.Broadcast()
+		waitForNode(t, connection, realm.members[3-fullIndex].Name)
+	}
+}
+
 func TestRefusalAfterAnUnknownOutcomeIsReportedOnlyIfItIsPermanent(t *testing.T) {
 	t.Parallel()
 	const wrongVersion, unknown = api.CodeWrongExpectedVersion, api.CodeOutcomeUnknown

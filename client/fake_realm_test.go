@@ -46,7 +46,7 @@ func (r *fakeRealm) advanceTerm() string {
 
 type fakeNode struct {
 	httpConnectionCount, statusCallCount atomic.Int64
-	hasMirror, isUnready                 atomic.Bool
+	hasMirror, isUnready, isFull         atomic.Bool
 	// stalledStatusCount is the count of further status calls that end only with their context.
 	stalledStatusCount atomic.Int64
 
@@ -97,6 +97,9 @@ func (n *fakeNode) BriefStatus(ctx context.Context) (api.Status, error) {
 	}
 	term, members := n.realm.term.Load(), n.realm.members
 	status := api.Status{Realm: n.realm.name, Node: members[n.index].Name, State: api.StateFollower, Leader: members[term%3].Name, Term: term, Ready: !n.isUnready.Load(), Members: members}
+	if n.isFull.Load() {
+		status.Detail = "the disk is full"
+	}
 	if status.Node == status.Leader {
 		status.State = api.StateLeader
 	}

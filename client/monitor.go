@@ -150,6 +150,7 @@ func (m *monitor) checkNode() {
 }
 
 // askWitness moves a redirected client to another usable node, and any other client to a new leader.
+// If it cannot use the leader, it leaves an impaired follower for the witness.
 func (m *monitor) askWitness() {
 	nodes, current := m.router.nodes, m.session.node
 	others := slices.DeleteFunc(nodes.listNodes(), func(other *node) bool { return other == current })
@@ -170,6 +171,9 @@ func (m *monitor) askWitness() {
 		m.leaveNode(answer.node)
 	case answer.status.Leader != current.name.Load():
 		m.followRedirect(answer.status, answer.status.Leader)
+		if m.router.session.Load() == m.session && current.isImpaired.Load() {
+			m.leaveNode(answer.node)
+		}
 	}
 }
 

@@ -44,8 +44,8 @@ type node struct {
 	name atomic.Value
 	// mayBeHTTP is true for a configured endpoint that has never answered gRPC.
 	mayBeHTTP atomic.Bool
-	// isReady is from the last answer.
-	isReady atomic.Bool
+	// isReady is from the last answer, as is isImpaired, which is true for a ready follower that refuses some calls, as with a full disk.
+	isReady, isImpaired atomic.Bool
 }
 
 func newNode(address string, dialer dialer, isEndpoint bool) (*node, error) {
@@ -118,6 +118,7 @@ func (n *node) recordStatus(message *pb.Status) answer {
 	result := answer{node: n, status: protoconv.FromMessage[api.Status](message)}
 	n.mayBeHTTP.Store(false)
 	n.isReady.Store(result.isReady())
+	n.isImpaired.Store(result.isReady() && !result.isUsable())
 	return result
 }
 

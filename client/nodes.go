@@ -72,6 +72,7 @@ func compareAnswers(a, b answer) int {
 		rank(a.isReady() || a.isLeader())-rank(b.isReady() || b.isLeader()),
 		cmp.Compare(a.status.Term, b.status.Term),
 		rank(a.isLeader())-rank(b.isLeader()),
+		rank(a.isUsable())-rank(b.isUsable()),
 	)
 }
 

@@ -175,7 +175,7 @@ func (r *router) selectNode(current *session) bool {
 	case err != nil || best.node == current.node:
 	case best.status.Node == current.node.loadName() && idleTime <= fallbackIdleTime:
 		// Another address of the same member has answered sooner, because no transfer delays its probes.
-	case best.isLeader() || idleTime > fallbackIdleTime || best.isReady() && !current.node.isReady.Load():
+	case best.isLeader() || idleTime > fallbackIdleTime || best.isReady() && !current.node.isReady.Load() || best.isUsable() && current.node.isImpaired.Load():
 		timeout := drainTimeout
 		if isSilent && idleTime > lateAnswerTimeout {
 			timeout = 0

@@ -6,8 +6,8 @@
 
 **Cause.** They are valid CSV quoting.
 
-**Fix.** A quoted cell whose lines would each be a whole row is refused, unless `--verbatim` is given.
+**Fix.** In a file with tabs, a quoted cell whose lines would each be a whole row is refused. A first version did so for commas too, which would have refused an address with a comma and a line end in a file of two columns.
 
 **Test.** `TestQuotesThatWouldMergeRowsAreRefused`.
 
-**Cost.** Such a cell needs `--verbatim` if it is meant.
+**Cost.** A file with such a cell needs another delimiter.

@@ -16,8 +16,9 @@ PARAMETER_PREFIX = "REALMLOG_PARAM_"
 class Input:
     partition: str
     run_id: str
-    # The file with the input's output, or None if it has none.
+    # The file or directory with the input's output, or None if that is stored only at uri.
     path: Path | None
+    uri: str | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -41,7 +42,6 @@ class Job:
         environment = os.environ
         if "REALMLOG_RUN_ID" not in environment:
             raise RuntimeError("REALMLOG_RUN_ID is not set, so no realmlog worker has started this process")
-        input_directory = Path(environment["REALMLOG_INPUT_DIR"])
         return cls(
             partition=environment["REALMLOG_PARTITION"],
             realm=environment["REALMLOG_REALM"],
@@ -52,10 +52,7 @@ class Job:
                 for name, value in environment.items()
                 if name.startswith(PARAMETER_PREFIX)
             },
-            inputs=[
-                Input(item["partition"], item["run_id"], find_output(input_directory / item["partition"]))
-                for item in read_list("REALMLOG_INPUT_MANIFEST")
-            ],
+            inputs=list_inputs(Path(environment["REALMLOG_INPUT_DIR"]), read_list("REALMLOG_INPUT_MANIFEST")),
             omitted_inputs=read_list("REALMLOG_OMITTED_INPUTS"),
             output_path=Path(environment["REALMLOG_OUTPUT"]),
             result_path=Path(environment["REALMLOG_RESULT"]),
@@ -74,7 +71,12 @@ def read_list(variable_name: str) -> list[Any]:
     return (json.loads(Path(path).read_bytes()) or []) if path else []
 
 
-def find_output(path: Path) -> Path | None:
-    if path.is_dir():
-        path /= "@output"
-    return path if path.is_file() else None
+def list_inputs(input_directory: Path, manifest: list[Any]) -> list[Input]:
+    paths = [input_directory / item["partition"] for item in manifest]
+    parents = {parent for path in paths if path.exists() for parent in path.parents}
+    inputs = []
+    for item, path in zip(manifest, paths, strict=True):
+        output_path = path / "@output" if path in parents else path
+        uri = (item.get("output") or {}).get("uri")
+        inputs.append(Input(item["partition"], item["run_id"], output_path if output_path.exists() else None, uri))
+    return inputs

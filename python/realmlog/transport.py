@@ -26,6 +26,10 @@ CONNECT_TIMEOUT_SECONDS = 3.0
 ANSWER_TIMEOUT_SECONDS = 5.0
 MIN_RETRY_DELAY_SECONDS = 0.01
 MAX_RETRY_DELAY_SECONDS = 0.5
+# The first request after this time asks for the members again.
+DISCOVERY_INTERVAL_SECONDS = 5.0
+# One node can give these refusals while the others serve the request, so each node gets one attempt.
+NODE_REFUSAL_CODES = ("disk_full", "unauthenticated")
 
 Result = TypeVar("Result")
 
@@ -135,7 +139,8 @@ class Transport:
         self._tls_context = credentials.create_tls_context() if schemes == {"https"} else None
         self._headers = credentials.format_headers()
         self._retry_seconds = retry_seconds
-        self._needs_discovery = discovers_nodes
+        self._discovers_nodes = discovers_nodes
+        self._discovered_at = -math.inf
         self._lock = threading.Lock()
         # The first address is the current one.
         self._addresses = [address for _, address in parsed]
@@ -172,6 +177,7 @@ class Transport:
         deadline = None
         delay_seconds, answer_seconds = MIN_RETRY_DELAY_SECONDS, ANSWER_TIMEOUT_SECONDS
         may_commit = False
+        refusing_addresses: set[str] = set()
         while True:
             address, start = self._addresses[0], time.monotonic()
             try:
@@ -181,7 +187,12 @@ class Transport:
                 now = time.monotonic()
                 deadline = deadline or now + retry_seconds
                 may_commit = may_commit or error.code == "outcome_unknown"
-                if not error.is_transient or now >= deadline:
+                is_retriable = error.is_transient
+                if error.code in NODE_REFUSAL_CODES:
+                    is_new = address not in refusing_addresses
+                    refusing_addresses.add(address)
+                    is_retriable = is_new and not refusing_addresses.issuperset(self._addresses)
+                if not is_retriable or now >= deadline:
                     if may_commit and error.code != "outcome_unknown":
                         message = f"an earlier attempt may have taken effect; the last one returned {error}"
                         raise create_error("outcome_unknown", message) from error
@@ -199,14 +210,15 @@ class Transport:
             delay_seconds = min(2 * delay_seconds, MAX_RETRY_DELAY_SECONDS)
 
     def _discover_nodes(self, address: str) -> None:
-        if not self._needs_discovery:
+        if not self._discovers_nodes or time.monotonic() < self._discovered_at + DISCOVERY_INTERVAL_SECONDS:
             return
         request = Request("/v1/status", {"brief": "true"})
         status = self._attempt(address, request, None, ANSWER_TIMEOUT_SECONDS, self._read_answer)
         with self._lock:
             discovered = [member["http_address"] for member in status["members"] if member["http_address"]]
             self._addresses = list(dict.fromkeys(self._addresses + discovered))
-            self._needs_discovery = not discovered
+            if discovered:
+                self._discovered_at = time.monotonic()
 
     def _replace_node(self, address: str) -> None:
         with self._lock:

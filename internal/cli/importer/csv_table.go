@@ -169,9 +169,9 @@ func (t *table) checkRow(next row, rows rowReader) error {
 	if err := t.checkColumns(next); err != nil {
 		return cmp.Or(t.findLaterHeader(next, rows), err)
 	}
-	var err error
-	if !t.options.Verbatim {
-		err = cmp.Or(checkMergedRows(next, rows.Comma), t.checkUnits(next))
+	err := checkMergedRows(next, rows.Comma)
+	if err == nil && !t.options.Verbatim {
+		err = t.checkUnits(next)
 		if cause := t.findNonDataCause(next); err == nil && cause != "" {
 			err = next.refuse("%s; pass --skip-lines %d to omit it, or --verbatim to store every row", cause, next.lineNumber)
 		}
@@ -181,12 +181,13 @@ func (t *table) checkRow(next row, rows rowReader) error {
 }
 
 // checkMergedRows refuses a row with a quoted cell whose lines would each be a whole row if its quotes were text, such as ditto marks.
+// Only files with tabs are commonly written without quoting.
 func checkMergedRows(next row, delimiter rune) error {
 	for _, cell := range next.cells {
 		lineEndCount := strings.Count(cell, "\n")
-		if lineEndCount > 0 && len(next.cells) > 1 && strings.Count(cell, string(delimiter)) == lineEndCount*(len(next.cells)-1) {
+		if delimiter == '\t' && lineEndCount > 0 && len(next.cells) > 1 && strings.Count(cell, string(delimiter)) == lineEndCount*(len(next.cells)-1) {
 			return next.refuse(`a quote starts a cell that ends in line %d, although each of these lines has all columns; `+
-				`write a cell that is one quote as """", or pass --verbatim if these lines are one row`, next.lineNumber+lineEndCount)
+				`write a cell that is one quote as """", or save the file with commas`, next.lineNumber+lineEndCount)
 		}
 	}
 	return nil
