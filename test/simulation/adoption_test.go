@@ -70,6 +70,36 @@ func TestAdoptionAtAnyNodeResumesAMovedRealmAndCoversNoLaterCopy(t *testing.T) {
 	})
 }
 
+// The node without a log gets the adoption, and is cut off before it can catch up.
+func TestAdoptionThatANodeHasKeptCoversNoLaterCopy(t *testing.T) {
+	r := newRealmTest(t, *simulation.FirstSeed)
+	nodes := r.bootstrapRealm(5)
+	copied, absent := nodes[:4], nodes[4]
+	simulation.CutPower(nodes...)
+	for _, node := range copied {
+		restartOnDisk(node, node.FS.Copy())
+	}
+	restartOnDisk(absent, vfs.NewMemory())
+	r.adoptCopies(absent)
+	r.isolateGroup(absent)
+	require.NoError(t, r.awaitFuture(copied[0], (*core.Core).Adopt))
+	r.waitUntilServing(copied...)
+	simulation.CutPower(copied...)
+	var disks []*vfs.Memory
+	for _, node := range copied {
+		disks = append(disks, node.FS.Copy())
+	}
+	simulation.StartNodes(copied...)
+	r.waitUntilServing(copied...)
+	r.commit(copied[0])
+	simulation.CutPower(copied...)
+	for index, node := range copied {
+		restartOnDisk(node, disks[index])
+	}
+	r.realm.Network.Heal()
+	r.requireNoLeader(nodes...)
+}
+
 func TestAdoptionIsRefusedWhileAVoterIsAbsent(t *testing.T) {
 	r := newRealmTest(t, *simulation.FirstSeed)
 	nodes := r.bootstrapRealm(3)

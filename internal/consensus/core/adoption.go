@@ -11,8 +11,8 @@ import (
 //
 // A copied directory may be of any age. If the copies and the voters without a log form a majority, that majority may
 // have committed entries which no directory has, and no message can exclude it. The realm then waits for an adoption:
-// an operator's statement that the copies are the latest. It is kept in memory, spreads with the answers to probes,
-// and ends at each node when that is confirmed, so it never covers a later copy.
+// an operator's statement that the copies are the latest. It names the running boots, is kept in memory, spreads to those
+// boots with the answers to probes, and ends at each node when that is confirmed. So it never covers a later copy.
 
 const adoptionDetail = "a majority of the data directories are copies or empty, and may lack acknowledged events; " +
 	"run `realmlog adopt` if the realm has not run since they were copied, or else `realmlog recover`"
@@ -56,17 +56,33 @@ func (r *recovery) needsRestore() bool {
 
 func (r *recovery) awaitsAdoption() bool { return !r.isAdopted && r.needsAdoption() }
 
-// learnAdoption takes over the adoption of a peer.
+// learnAdoption takes over the adoption of a peer, if that covers this boot. One without nonces is of an earlier release.
 func (r *recovery) learnAdoption(answer *wire.Answer) {
-	if answer.IsAdopted && !r.confirmed {
-		r.isAdopted = true
+	isCovered := len(answer.AdoptedNonces) == 0 || slices.ContainsFunc(r.ownNonces, func(nonce uint64) bool { return slices.Contains(answer.AdoptedNonces, nonce) })
+	if answer.IsAdopted && isCovered && !r.confirmed {
+		r.addAdoption(answer.AdoptedNonces)
 	}
+}
+
+func (r *recovery) addAdoption(nonces []uint64) {
+	r.isAdopted, r.adoptedNonces = true, slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.adoptedNonces, nonces))))
+}
+
+// listRunningNonces returns the nonces of this node and of the peers that have answered it.
+func (r *recovery) listRunningNonces() []uint64 {
+	nonces := []uint64{r.nonce}
+	for _, known := range r.peers.all {
+		if known.answer != nil {
+			nonces = append(nonces, known.answer.Nonce)
+		}
+	}
+	return nonces
 }
 
 // Adopt records that the copied directories of the realm are its latest. It is refused unless the realm waits for that.
 func (c *Core) Adopt() *Future {
 	switch r := &c.recovery; {
-	case r.isAdopted:
+	case r.isAdopted && !r.needsAdoption():
 	case r.confirmed:
 		return newFuture().resolve(api.Errorf(api.CodeFailedPrecondition, "node %s needs no adoption: it has caught up with its realm", c.config.Node))
 	case r.announcedMembershipIndex > c.state.Membership.Index:
@@ -79,7 +95,7 @@ func (c *Core) Adopt() *Future {
 			c.config.Node, c.describeUnavailability()))
 	default:
 		c.config.Logger.Warn("an operator has declared the copied data directories to be the latest")
-		r.isAdopted = true
+		r.addAdoption(r.listRunningNonces())
 	}
 	return newFuture().resolve(nil)
 }

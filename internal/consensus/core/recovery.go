@@ -52,6 +52,8 @@ type recovery struct {
 	wasConfirmed bool
 	// isAdopted means that an operator has declared the copied directories to be the latest; see adoption.go.
 	isAdopted bool
+	// adoptedNonces names the boots that the adoption covers. ownNonces has those of this process since it was last confirmed.
+	adoptedNonces, ownNonces []uint64
 	// announcedMembershipIndex is the highest one that recordAnnouncedMembership has noted.
 	announcedMembershipIndex uint64
 	registration
@@ -77,6 +79,7 @@ func (r *recovery) isConfirmed() bool { return r.confirmed && r.isMember }
 
 func (r *recovery) restart() {
 	r.registration = registration{nonce: r.config.Random.Uint64(), voteFloor: r.state.VoteFloor, lastMinority: r.now, lastUncommonDamage: r.now}
+	r.ownNonces = append(r.ownNonces, r.nonce)
 }
 
 func (r *recovery) restartGracePeriod() { r.lastMinority = r.now }
@@ -109,7 +112,7 @@ func (r *recovery) advancePhase(localFlags wire.Flags, durableEpoch uint64) (has
 func (r *recovery) confirm() {
 	r.confirmed, r.wasConfirmed, r.state.Damage = true, true, 0
 	r.voteFloor, r.state.VoteFloor, r.state.UnlistedIDs = nil, nil, nil
-	r.isAdopted = false
+	r.isAdopted, r.adoptedNonces, r.ownNonces = false, nil, nil
 }
 
 // isSufficient reports whether a set of voters certainly includes an intact

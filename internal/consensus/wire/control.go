@@ -58,6 +58,8 @@ type Answer struct {
 	HasOnlyVoteFloor bool `json:"has_only_vote_floor,omitempty"`
 	// IsAdopted means that an operator has declared the copied directories of the realm to be its latest.
 	IsAdopted bool `json:"is_adopted,omitempty"`
+	// AdoptedNonces has the Nonce of each boot that the adoption covers. Format version 3 sends none.
+	AdoptedNonces []uint64 `json:"adopted_nonces,omitempty"`
 	// IsTaskStalled asks the leader for an optional Snapshot.
 	IsTaskStalled bool `json:"is_task_stalled,omitempty"`
 	// IsBelowReserve means that the node refuses appends for lack of free space.
