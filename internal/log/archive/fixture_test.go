@@ -24,6 +24,9 @@ const testHistory api.HistoryID = 0x100
 var errInjected = errors.New("injected failure")
 
 type fixture struct {
+	// keptEnds has the results of Source.FindKeptEnd.
+	keptEnds map[api.HistoryID]api.Position
+
 	t            testing.TB
 	store        *objectstoretest.Memory
 	log          *indexedlog.Log
@@ -72,6 +75,7 @@ func (f *fixture) buildSnapshot(end api.Position) Snapshot {
 	source := Source{
 		Name: f.logName, Events: cmp.Or(f.source, f.log.EventLog()), End: mark, IsIndexed: true,
 		Inherited: f.inherited, Deleted: f.deleted, Gaps: f.gaps, HasNoOtherSource: f.logName == "hq", ReadCopy: f.readCopy,
+		FindKeptEnd: func(earlier api.HistoryID) api.Position { return f.keptEnds[earlier] },
 	}
 	return Snapshot{Sources: []Source{source}, Record: f.record, EncodeState: func([]Log) []byte { return nil }, IsStateChanged: func([]byte) bool { return false }}
 }

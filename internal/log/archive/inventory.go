@@ -81,6 +81,8 @@ type segmentSearch struct {
 	directory string
 	// catalogs refer only to segments of this history. Their pages may be lost.
 	catalogs []Catalog
+	// findKeptEnd is Source.FindKeptEnd.
+	findKeptEnd func(api.HistoryID) api.Position
 }
 
 // loadEntry returns the entry of a segment from its own page.
@@ -149,7 +151,7 @@ func (s *segmentSearch) findRunEndingAt(mark event.Mark) (run Entry, _ error) {
 }
 
 // findEndBefore returns the highest end of a stored segment before position, or the zero mark.
-// No chain hash connects it with later events, so it must be in directory or in one of catalogs.
+// No chain hash connects it with later events, so it must be in directory, in one of catalogs, or in a prefix that the restores have kept.
 func (s *segmentSearch) findEndBefore(position api.Position) (event.Mark, error) {
 	for _, candidate := range slices.Backward(s.inventory[:s.inventory.countEndingBefore(position)]) {
 		isOwn, err := s.isOwnSegment(candidate)
@@ -166,6 +168,10 @@ func (s *segmentSearch) findEndBefore(position api.Position) (event.Mark, error)
 
 func (s *segmentSearch) isOwnSegment(candidate storedSegment) (bool, error) {
 	if strings.HasPrefix(candidate.key, s.directory) {
+		return true, nil
+	}
+	var history api.HistoryID
+	if elements := strings.Split(candidate.key, "/"); s.findKeptEnd != nil && history.UnmarshalText([]byte(elements[1])) == nil && candidate.Last <= s.findKeptEnd(history) {
 		return true, nil
 	}
 	for _, catalog := range s.catalogs {

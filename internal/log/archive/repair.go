@@ -131,7 +131,7 @@ func (w *Writer) CanRefillGap(ctx context.Context, sources []Source) (bool, erro
 }
 
 func (w *Writer) newSegmentSearch(ctx context.Context, source Source, stored inventory) *segmentSearch {
-	return &segmentSearch{reader: w.config.Reader.WithEmptyCache(ctx), inventory: stored, directory: w.directory, catalogs: []Catalog{source.Inherited}}
+	return &segmentSearch{reader: w.config.Reader.WithEmptyCache(ctx), inventory: stored, directory: w.directory, catalogs: []Catalog{source.Inherited}, findKeptEnd: source.FindKeptEnd}
 }
 
 // areGapsCovered reports whether each of gaps is within one of declared.

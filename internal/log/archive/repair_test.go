@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/base/knownissue"
 	"github.com/kolvana/realmlog/internal/log/eventlog"
 	"github.com/kolvana/realmlog/internal/log/eventlog/eventlogtest"
 	"github.com/kolvana/realmlog/internal/objectstore"
@@ -186,7 +185,7 @@ func continueEarlierCopy(t *testing.T, isRestored, hasGap bool) bool {
 	floor := f.archiveAndRecord(f.newWriter(), 1100).Catalog.End.Position
 	earlierCopy := f.copyObjects("")
 	if isRestored {
-		f.history = 2 * testHistory
+		f.history, f.keptEnds = 2*testHistory, map[api.HistoryID]api.Position{testHistory: 1100}
 	}
 	if f.archiveAndRecord(f.newWriter(), 2200); hasGap {
 		floor = f.inherited.End.Position
@@ -204,11 +203,7 @@ func TestRepairKeepsTheSegmentsOfAnEarlierCopy(t *testing.T) {
 	require.True(t, continueEarlierCopy(t, false, false))
 	require.True(t, continueEarlierCopy(t, true, false))
 	require.True(t, continueEarlierCopy(t, false, true))
-}
-
-func TestKnownIssueRepairKeepsTheSegmentsOfACopyFromBeforeARestoreAndALaterDeletion(t *testing.T) {
-	t.Parallel()
-	knownissue.ExpectFailure(t, continueEarlierCopy(t, true, true), "no chain hash connects the segments of an earlier history with the local events")
+	require.True(t, continueEarlierCopy(t, true, true))
 }
 
 func TestStreamTableInColdStorageStopsNoUpload(t *testing.T) {

@@ -2,8 +2,11 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"path"
+	"slices"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/bincodec"
@@ -191,4 +194,46 @@ func (t Tail) VisitBlocks(visit func(raw []byte, header eventlog.Header) error) 
 		}
 	}
 	return nil
+}
+
+// VerifyTail reads the Tail of history, if it has one, and recomputes its chain hashes. It calls pace with the size of each block.
+func (r *Reader) VerifyTail(ctx context.Context, realm string, history api.HistoryID, pace func(context.Context, int) error) error {
+	reader := r.WithEmptyCache(ctx)
+	err := reader.verifyTailOnce(realm, history, pace)
+	if errors.Is(err, fs.ErrNotExist) {
+		// A running realm deletes the objects that a later Point has replaced, and those are then no longer listed.
+		err = reader.verifyTailOnce(realm, history, pace)
+	}
+	return err
+}
+
+func (r *Reader) verifyTailOnce(realm string, history api.HistoryID, pace func(context.Context, int) error) error {
+	tail, err := r.loadTail(realm, formatDirectory(realm, history))
+	if len(tail.objects) == 0 {
+		return err
+	}
+	previous := tail.After
+	return tail.VisitBlocks(func(raw []byte, header eventlog.Header) error {
+		log, err := openMemoryLog(previous)
+		if err == nil {
+			err = log.AppendBlock(raw, true)
+		}
+		if err != nil {
+			return fmt.Errorf("the tail of history %s after position %d: %w", history, previous.Position, err)
+		}
+		previous = header.End
+		return pace(r.lifetime, len(raw))
+	})
+}
+
+// VerifyTails is VerifyTail for each history of each realm, also one without a Point.
+func (r *Reader) VerifyTails(ctx context.Context, pace func(context.Context, int) error) error {
+	directories, err := r.listHistoryDirectories(ctx, "")
+	for _, directory := range slices.Compact(directories) {
+		var history api.HistoryID
+		if history.UnmarshalText([]byte(path.Base(directory))) == nil {
+			err = errors.Join(err, r.VerifyTail(ctx, path.Dir(path.Clean(directory)), history, pace))
+		}
+	}
+	return err
 }

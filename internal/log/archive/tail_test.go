@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"context"
 	"fmt"
 	"testing"
 
@@ -76,4 +77,20 @@ func TestNoTailIsUploadedToAnotherStore(t *testing.T) {
 	f.store = new(objectstoretest.Memory)
 	require.ErrorIs(t, f.uploadTail(f.newTailWriter(), 10, 20), ErrMissing)
 	require.Empty(t, f.listKeys(""))
+}
+
+func TestVerificationReadsEveryObjectOfATail(t *testing.T) {
+	t.Parallel()
+	f := newSensorFixture(t, 4000)
+	f.logName = "hq"
+	f.archiveAndRecord(f.newWriter(), 600)
+	tail := f.newTailWriter()
+	for _, end := range []api.Position{1100, 2100, 3100} {
+		require.NoError(t, f.uploadTail(tail, 600, end))
+	}
+	skipPacing := func(context.Context, int) error { return nil }
+	require.NoError(t, f.newReader(0, false).VerifyTails(t.Context(), skipPacing))
+	key := f.listKeys("2100-true")[0]
+	require.NoError(t, f.store.Replace(t.Context(), key, []byte("damaged")))
+	require.ErrorContains(t, f.newReader(0, false).VerifyTails(t.Context(), skipPacing), key)
 }

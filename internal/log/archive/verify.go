@@ -81,8 +81,8 @@ func (v *verification) checkSegments(catalog Catalog, maxSegments int) {
 }
 
 // findSegmentOrGap returns a gap as a segment without a key.
-func (v *verification) findSegmentOrGap(catalog Catalog, position api.Position) (usedSegment, error) {
-	segment, err := v.findUsedSegment(catalog, position)
+func (r *Reader) findSegmentOrGap(catalog Catalog, position api.Position) (usedSegment, error) {
+	segment, err := r.findUsedSegment(catalog, position)
 	if lost, isGap := errors.AsType[*GapError](err); isGap {
 		return usedSegment{used: indexedlog.Segment(lost.Gap)}, nil
 	}
