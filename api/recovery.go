@@ -5,6 +5,8 @@ type RecoverRequest struct {
 	IgnoreCopies  []string `json:"ignore_copies,omitempty"`
 	IgnoreArchive bool     `json:"ignore_archive,omitempty"`
 	AcceptClock   bool     `json:"accept_clock,omitempty"`
+	// ArchiveHistory chooses among several histories in the archive.
+	ArchiveHistory HistoryID `json:"archive_history,omitempty"`
 	// DryRun returns the plan and changes nothing. It asks no other realm.
 	DryRun bool `json:"dry_run"`
 }

@@ -905,13 +905,14 @@ func (x *Promotion) GetOmitted() []*RestoredLog {
 }
 
 type RecoverRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	IgnoreCopies  []string               `protobuf:"bytes,1,rep,name=ignore_copies,json=ignoreCopies,proto3" json:"ignore_copies,omitempty"`
-	IgnoreArchive bool                   `protobuf:"varint,2,opt,name=ignore_archive,json=ignoreArchive,proto3" json:"ignore_archive,omitempty"`
-	AcceptClock   bool                   `protobuf:"varint,3,opt,name=accept_clock,json=acceptClock,proto3" json:"accept_clock,omitempty"`
-	DryRun        bool                   `protobuf:"varint,4,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	IgnoreCopies   []string               `protobuf:"bytes,1,rep,name=ignore_copies,json=ignoreCopies,proto3" json:"ignore_copies,omitempty"`
+	IgnoreArchive  bool                   `protobuf:"varint,2,opt,name=ignore_archive,json=ignoreArchive,proto3" json:"ignore_archive,omitempty"`
+	AcceptClock    bool                   `protobuf:"varint,3,opt,name=accept_clock,json=acceptClock,proto3" json:"accept_clock,omitempty"`
+	DryRun         bool                   `protobuf:"varint,4,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	ArchiveHistory uint64                 `protobuf:"varint,5,opt,name=archive_history,json=archiveHistory,proto3" json:"archive_history,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RecoverRequest) Reset() {
@@ -970,6 +971,13 @@ func (x *RecoverRequest) GetDryRun() bool {
 		return x.DryRun
 	}
 	return false
+}
+
+func (x *RecoverRequest) GetArchiveHistory() uint64 {
+	if x != nil {
+		return x.ArchiveHistory
+	}
+	return 0
 }
 
 type Recovery struct {
@@ -1605,12 +1613,13 @@ const file_realmlogv1_maintenance_proto_rawDesc = "" +
 	"\vis_complete\x18\x06 \x01(\bR\n" +
 	"isComplete\x12,\n" +
 	"\x04logs\x18\a \x03(\v2\x18.realmlog.v1.RestoredLogR\x04logs\x122\n" +
-	"\aomitted\x18\b \x03(\v2\x18.realmlog.v1.RestoredLogR\aomitted\"\x98\x01\n" +
+	"\aomitted\x18\b \x03(\v2\x18.realmlog.v1.RestoredLogR\aomitted\"\xc1\x01\n" +
 	"\x0eRecoverRequest\x12#\n" +
 	"\rignore_copies\x18\x01 \x03(\tR\fignoreCopies\x12%\n" +
 	"\x0eignore_archive\x18\x02 \x01(\bR\rignoreArchive\x12!\n" +
 	"\faccept_clock\x18\x03 \x01(\bR\vacceptClock\x12\x17\n" +
-	"\adry_run\x18\x04 \x01(\bR\x06dryRun\"\xa8\x01\n" +
+	"\adry_run\x18\x04 \x01(\bR\x06dryRun\x12'\n" +
+	"\x0farchive_history\x18\x05 \x01(\x04R\x0earchiveHistory\"\xa8\x01\n" +
 	"\bRecovery\x12:\n" +
 	"\vincarnation\x18\x01 \x01(\v2\x18.realmlog.v1.IncarnationR\vincarnation\x12\x18\n" +
 	"\amembers\x18\x02 \x03(\tR\amembers\x12%\n" +

@@ -21,17 +21,17 @@ import (
 
 const archiveCacheBytes = 128 << 20
 
-func openArchive(ctx context.Context, url string, history api.HistoryID) ([]machine.RestorePoint, error) {
+func openArchive(ctx context.Context, url string, history api.HistoryID) (*archive.Reader, []machine.RestorePoint, error) {
 	objects, err := objectstore.Open(url)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	reader := archive.NewReader(ctx, archive.ReaderConfig{Store: objects, Resources: indexedlog.NewResources(indexedlog.ResourceOptions{}), CacheBytes: archiveCacheBytes, ReadsAhead: true})
 	points, err := machine.ListRestoreCandidates(reader, "", history)
 	if err == nil && len(points) == 0 {
 		err = fmt.Errorf("%s has no restore point", url)
 	}
-	return points, err
+	return reader, points, err
 }
 
 // restoreFromArchive has the realm that wrote the archive read it. A site needs no access, because this process sends its log.
@@ -62,7 +62,7 @@ func (r *restoration) restoreFromArchive(ctx context.Context, state api.RestoreT
 }
 
 func (r *restoration) openArchivedMirror(ctx context.Context, state api.RestoreTarget, history api.HistoryID) (machine.Manifest, *indexedlog.Log, error) {
-	points, err := openArchive(ctx, r.archiveURL, history)
+	_, points, err := openArchive(ctx, r.archiveURL, history)
 	if err != nil {
 		return machine.Manifest{}, nil, err
 	}
@@ -78,15 +78,19 @@ func (r *restoration) openArchivedMirror(ctx context.Context, state api.RestoreT
 }
 
 func verifyArchive(command *cobra.Command, url string) error {
-	points, err := openArchive(command.Context(), url, api.CurrentHistory)
+	reader, points, err := openArchive(command.Context(), url, api.CurrentHistory)
 	progress := newProgressLine(command)
 	var verifiedBytes int64
+	countBytes := func(ctx context.Context, byteCount int) error {
+		progress.update("verified %d MiB", verifiedBytes>>20)
+		verifiedBytes += int64(byteCount)
+		return ctx.Err()
+	}
+	if len(points) > 0 {
+		err = errors.Join(err, reader.VerifyTails(command.Context(), countBytes))
+	}
 	for _, point := range points {
-		err = errors.Join(err, point.VerifyHistory(command.Context(), func(ctx context.Context, byteCount int) error {
-			progress.update("verified %d MiB", verifiedBytes>>20)
-			verifiedBytes += int64(byteCount)
-			return ctx.Err()
-		}))
+		err = errors.Join(err, point.VerifyHistory(command.Context(), countBytes))
 	}
 	progress.clear()
 	if err != nil {

@@ -25,7 +25,8 @@ func newRecoverCommand() *cobra.Command {
 		RunE:    func(command *cobra.Command, _ []string) error { return runRecovery(command, request) },
 	}
 	flags := command.Flags()
-	flags.StringSliceVar(&request.IgnoreCopies, "ignore-copies", nil, "comma-separated `patterns` of realms whose mirrors are neither awaited nor used")
+	flags.StringSliceVar(&request.IgnoreCopies, "ignore-copies", nil, "comma-separated `patterns` of realms whose mirrors are neither awaited nor used; '*' also ignores the archive")
+	flags.TextVar(&request.ArchiveHistory, "history", api.CurrentHistory, "`ID` of the history of headquarters, if the archive has several")
 	flags.BoolVar(&request.IgnoreArchive, "ignore-archive", false, "do not use the archive of the nodes, for example because that is lost")
 	flags.BoolVar(&request.AcceptClock, "accept-clock", false, "trust the clocks of the nodes although other realms contradict them")
 	flags.BoolVar(&request.DryRun, "dry-run", false, "print what the survivors and the archive have, and change nothing")

@@ -19,7 +19,7 @@ func newVerifyCommand() *cobra.Command {
 		Short: "Check and repair every block and index of a realm's nodes, or check a backup file or an archive",
 		Long: "Verify makes each node, one after another, recompute the chain hashes of all its logs, repair damaged\n" +
 			"blocks from its peers, rebuild damaged indexes, and compare its hashes with those of the other nodes.\n" +
-			"The leader also reads up to 256 archived segments of each log.",
+			"Each also checks that the archive has every object, and the leader reads up to 256 archived segments of each log.",
 		Args: rejectArguments,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if command.Flags().Changed("archive") {

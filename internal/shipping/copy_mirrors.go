@@ -55,6 +55,7 @@ func (c *copySearch) listLinkedMirrors(sources map[string]*advertisedCopy) (mirr
 			mirrors = append(mirrors, restoreplan.LinkedMirror{
 				Log:    restoreplan.Log{Name: advertised.Name, Realm: advertised.Origin, End: advertised.End},
 				Holder: holder, IsStandby: !source.isFiltered, Obstacle: c.findTransferObstacle(holder, advertised),
+				IsOriginLinked: sources[advertised.Origin] != nil,
 				Fetch: func(sink transfer.Sink) error {
 					return c.fetchLog(advertised.Name, advertised.End.Position, sink, source)
 				},

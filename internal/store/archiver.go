@@ -41,18 +41,30 @@ type ArchiveConfig struct {
 }
 
 // archiveClock extends machine.View.ArchiveAge with this process's monotonic clock.
+//
+// Invariant: it exceeds the committed age by at most the time since a leader has read that. Each leader continues from
+// the committed age, so the time before it that only this process has counted would make later segments look older.
 type archiveClock struct {
 	mutex sync.Mutex
-	// origin is the earliest time at which the age is known to have been 0.
+	// origin is the time at which the age was 0, according to committed.
 	origin time.Time
+	// proposed is the age of this process's last upload, which needs no new origin.
+	committed, proposed time.Duration
+}
+
+func (c *archiveClock) recordProposal(age time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.proposed = age
 }
 
 func (c *archiveClock) readAge(committed time.Duration) time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if origin := time.Now().Add(-committed); c.origin.IsZero() || origin.Before(c.origin) {
-		c.origin = origin
+	if c.origin.IsZero() || committed > c.committed && committed != c.proposed {
+		c.origin = time.Now().Add(-committed)
 	}
+	c.committed = max(c.committed, committed)
 	return time.Since(c.origin)
 }
 
@@ -97,7 +109,7 @@ type archiver struct {
 // uploadProgress is the outcome of a series of uploads.
 type uploadProgress struct {
 	mutex sync.Mutex
-	// coveredAt is when the last successful upload has started, or else the term.
+	// coveredAt is when the last successful upload has started. Before the first of a term, it is derived from the log.
 	coveredAt time.Time
 	err       error
 }
@@ -144,8 +156,7 @@ func (s *Store) archiveDuringTerm(ctx context.Context, term uint64) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	running := &archiver{store: s, writer: s.newArchiveWriter(history)}
-	running.point.coveredAt = time.Now()
-	running.tail.coveredAt = time.Now()
+	running.initializeProgress()
 	s.archiver.Store(running)
 	defer s.archiver.Store(nil)
 	var tasks sync.WaitGroup
@@ -158,6 +169,13 @@ func (s *Store) archiveDuringTerm(ctx context.Context, term uint64) {
 		_ = notify.SleepUntilTick(ctx, time.Second)
 	}
 	cancel()
+}
+
+// initializeProgress lets the ages continue from those of the previous leader, whose tails this one does not know.
+func (a *archiver) initializeProgress() {
+	now, clock := time.Now(), a.store.consensus.Now()
+	own, mirrors := a.store.machine.View().FindUnarchivedTimes(clock)
+	a.tail.coveredAt, a.point.coveredAt = now.Add(own.Sub(clock)), now.Add(mirrors.Sub(clock))
 }
 
 func (a *archiver) runTail(ctx context.Context, writer *archive.TailWriter) {
@@ -243,6 +261,7 @@ func (a *archiver) useCurrentView(ctx context.Context, use func(view *machine.Vi
 func (a *archiver) uploadPoint(ctx context.Context) error {
 	var command []byte
 	err := a.useCurrentView(ctx, func(view *machine.View, age time.Duration) (err error) {
+		a.store.archiveClock.recordProposal(age)
 		command, err = view.UploadToArchive(ctx, a.writer, age)
 		return err
 	})

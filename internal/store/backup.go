@@ -153,7 +153,7 @@ func (s *Store) planSalvage(ctx context.Context, request api.BackupRequest, head
 	hasUncommitted := (request.Realm == "" || request.Realm == s.config.Realm) && isLeaderless && s.machine.View() == view
 	return s.retryWhileBlocked(ctx, s.config.ReadTimeout, func() error {
 		err := plan(view, isLeaderless)
-		if err == nil && hasUncommitted {
+		if err == nil && hasUncommitted && header.Manifest.OwnMark.Position > 0 {
 			header.Term = status.LastEntryTerm
 			header.Uncommitted, err = view.ListUncommittedEvents(header.Manifest.OwnMark.Position, entries)
 		}
@@ -171,15 +171,22 @@ func (s *Store) reachesLeader(ctx context.Context) bool {
 // waitForReplay waits until a restarted node has applied the committed entries of
 // its WAL. A damaged node may be unable to, which is then no error.
 func (s *Store) waitForReplay(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, s.config.ReadTimeout)
-	defer cancel()
-	initial := s.consensus.Status()
+	start, initial := time.Now(), s.consensus.Status()
+	timeout := s.config.ReadTimeout
 	for s.consensus.Status().AppliedIndex < initial.CommitIndex {
-		if notify.Sleep(ctx, retryInterval) == nil {
+		damaged := s.OwnLog().Damaged()
+		if len(damaged) > 0 {
+			timeout = s.config.ReadTimeout + linkRepairTimeout
+		}
+		if time.Since(start) < timeout && notify.Sleep(ctx, retryInterval) == nil {
 			continue
 		}
 		if initial.Damaged {
 			return nil
+		}
+		if len(damaged) > 0 {
+			return api.Errorf(api.CodeUnavailable, "node %s cannot apply its WAL, because the positions %v of its log are damaged; "+
+				"start another survivor or connect a realm that mirrors them, and repeat the request", s.config.Node, damaged[0])
 		}
 		return api.Errorf(api.CodeUnavailable, "node %s is still applying its WAL; repeat the request", s.config.Node)
 	}

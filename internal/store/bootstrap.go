@@ -80,13 +80,25 @@ func (s *Store) probeInitialMembers(ctx context.Context) (format.Version, error)
 	return version, nil
 }
 
-// unstageOnceBootstrapped removes stagedMarker when the realm is bootstrapped, by whichever node.
-func (s *Store) unstageOnceBootstrapped(ctx context.Context) error {
-	if !s.waitForConsensus(ctx, func(status consensus.Status) bool { return status.Bootstrapped }) || !s.isStaged() {
+// endStaging precedes each write of consensus to the logs. The first call removes stagedMarker,
+// and the staged events of mirrors that are not in manifest, which is nil before an entry.
+func (s *Store) endStaging(manifest []byte) error {
+	if s.recovery.hasEndedStaging {
 		return nil
 	}
-	s.wasStaged.Store(true)
-	return s.removeMarker(stagedMarker)
+	// A restore that is still running must not write the marker afterwards.
+	s.machine.EndStaging()
+	if s.isStaged() {
+		s.wasStaged.Store(true)
+		if err := s.machine.DiscardStagedMirrors(manifest); err != nil {
+			return err
+		}
+		if err := s.removeMarker(stagedMarker); err != nil {
+			return err
+		}
+	}
+	s.recovery.hasEndedStaging = true
+	return nil
 }
 
 // detectAbandonedRealm keeps the realm ID of empty nodes from refusing an init or a restore forever.

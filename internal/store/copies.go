@@ -39,13 +39,14 @@ type CopySearchFunc func(ctx context.Context, search CopySearch) ([]api.LogCopy,
 // searchCopies extends staging, which is nil in a dry run, from the linked realms, and compares their clocks with now.
 func (p *plannedRestore) searchCopies(ctx context.Context, staging *machine.Staging, now time.Time, run CopySearchFunc) (copies []api.LogCopy, err error) {
 	clocks, search := &linkedClocks{offsets: map[string]time.Duration{}}, p.newCopySearch()
-	search.UseMirrors = func(mirrors []restoreplan.LinkedMirror) error {
-		if p.isInPlace() {
-			// The mirrors stay as they are, and fetch later events as usual.
-			return nil
-		}
+	search.UseMirrors = func(mirrors []restoreplan.LinkedMirror) (err error) {
 		if staging == nil {
 			return p.AddLinkedMirrors(p.request, mirrors, nil)
+		}
+		if p.isInPlace() {
+			if mirrors, err = p.selectInPlaceMirrors(mirrors, staging); err != nil {
+				return err
+			}
 		}
 		return p.AddLinkedMirrors(p.request, mirrors, staging)
 	}

@@ -92,7 +92,7 @@ func (s *Store) answerProbe(request probeRequest) (probeResponse, error) {
 	status := s.consensus.Status()
 	response := probeResponse{isConfirmed: status.Confirmed && !status.Damaged, isStaged: s.isStaged(), format: format.Newest}
 	response.isBootstrapping, response.isBootstrapped = status.IsBootstrapping || s.isRestoring.Load(), status.Bootstrapped
-	log, err := s.machine.FindLog(request.logName)
+	log, err := s.machine.FindStoredLog(request.logName)
 	if err == nil {
 		response.mark, err = log.MarkAt(min(request.position, log.End()))
 	}

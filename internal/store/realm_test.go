@@ -58,8 +58,12 @@ type testNode struct {
 
 // startEmptyRealm starts nodes that are not bootstrapped. The parameter configure may be nil.
 func startEmptyRealm(t *testing.T, configure func(*Config)) *testRealm {
+	return startEmptyNodes(t, 5, configure)
+}
+
+func startEmptyNodes(t *testing.T, count int, configure func(*Config)) *testRealm {
 	r := &testRealm{t: t, configure: configure}
-	for index := range 5 {
+	for index := range count {
 		name := fmt.Sprintf("%s-%d", testRealmName, index+1)
 		r.members = append(r.members, api.Member{Name: name, PeerAddress: name})
 		r.nodes = append(r.nodes, &testNode{realm: r, name: name, disk: vfs.NewMemory()})
@@ -71,8 +75,10 @@ func startEmptyRealm(t *testing.T, configure func(*Config)) *testRealm {
 	return r
 }
 
-func startRealm(t *testing.T, configure func(*Config)) *testRealm {
-	r := startEmptyRealm(t, configure)
+func startRealm(t *testing.T, configure func(*Config)) *testRealm { return startNodes(t, 5, configure) }
+
+func startNodes(t *testing.T, count int, configure func(*Config)) *testRealm {
+	r := startEmptyNodes(t, count, configure)
 	// On a starved host a member can miss the deadline of init, whose error says to repeat it.
 	waitUntil(t, "init has succeeded", func() bool {
 		return r.nodes[0].Init(t.Context()) == nil || r.nodes[0].Consensus().Status().Bootstrapped

@@ -90,6 +90,12 @@ func (s *Store) recoverAtBase(ctx context.Context, request api.RecoverRequest, f
 	defer s.bootstrapMutex.Unlock()
 	// A refusal of the plan must precede the first change.
 	planned, err := s.planRecovery(request, found)
+	if err == nil {
+		err = planned.checkPointIsComplete(ctx)
+	}
+	if err == nil && request.DryRun {
+		err = s.describeStoredMirrors(ctx, planned)
+	}
 	if err != nil {
 		return recovery, classifyStagingError(err)
 	}
@@ -134,7 +140,7 @@ func (s *Store) planRecovery(request api.RecoverRequest, found *survey) (*planne
 			return nil, newSurvivorConflictError(base.Name, other.Name)
 		}
 	}
-	options := api.RestoreRequest{IgnoreCopies: request.IgnoreCopies, IgnoreArchive: request.IgnoreArchive, AcceptClock: request.AcceptClock}
+	options := api.RestoreRequest{IgnoreCopies: request.IgnoreCopies, IgnoreArchive: request.IgnoreArchive, ArchiveHistory: request.ArchiveHistory, AcceptClock: request.AcceptClock}
 	// An earlier attempt cannot have archived anything, and an abandoned history is listed as omitted.
 	sources, err := s.listRestoreSources(options, bytes.NewReader(base.report.GetSalvage()))
 	if err != nil {

@@ -22,8 +22,10 @@ import (
 	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/consensus"
+	consensusdisk "github.com/kolvana/realmlog/internal/consensus/disk"
 	"github.com/kolvana/realmlog/internal/protoconv"
 	"github.com/kolvana/realmlog/internal/store/backup"
+	"github.com/kolvana/realmlog/internal/store/discarded"
 	"github.com/kolvana/realmlog/internal/store/machine"
 	"github.com/kolvana/realmlog/internal/store/recoverypb"
 	"github.com/kolvana/realmlog/internal/transport"
@@ -59,10 +61,20 @@ type recoveryState struct {
 	isEnding     bool
 	endRequested chan struct{}
 	search       CopySearchFunc
+	// hasEndedStaging belongs to endStaging.
+	hasEndedStaging bool
 }
 
 // SetCopySearch sets the function with which a recovery reaches other realms. Call it before Run.
-func (s *Store) SetCopySearch(search CopySearchFunc) { s.recovery.search = search }
+func (s *Store) SetCopySearch(search CopySearchFunc) {
+	// A repair of the own log searches too, and searches must not overlap.
+	var mutex sync.Mutex
+	s.recovery.search = func(ctx context.Context, request CopySearch) ([]api.LogCopy, error) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		return search(ctx, request)
+	}
+}
 
 func (s *Store) buildRecoveryPath(names ...string) string {
 	return filepath.Join(s.config.Directory, recoveryDirectory, filepath.Join(names...))
@@ -123,7 +135,34 @@ func (s *Store) deleteKeptState(status consensus.Status) error {
 	if s.recovery.stored == nil || s.recovery.isEnding || !status.Confirmed {
 		return nil
 	}
+	if err := s.keepDamagedWALAppends(); err != nil {
+		return err
+	}
 	return s.removeRecoveryFiles()
+}
+
+// keepDamagedWALAppends makes a discarded set of the appends in a damaged WAL that may follow the recovered log.
+// No state can evaluate them, because an entry before them is unreadable, but they may have been acknowledged.
+func (s *Store) keepDamagedWALAppends() error {
+	payloads, err := consensusdisk.SalvageEntries(s.config.FS, s.buildRecoveryPath(raftDirectory))
+	if err != nil || len(payloads) == 0 {
+		return err
+	}
+	recovered, err := s.machine.View().DescribeLatestHistory()
+	if err != nil {
+		return err
+	}
+	var commands [][]byte
+	for _, payload := range payloads {
+		if !payload.Time.Before(recovered.ParentTime) {
+			commands = append(commands, payload.Commands...)
+		}
+	}
+	missing := discarded.FilterMissing(decodeAppendCommands(commands), s.OwnLog())
+	if count, err := discarded.CountAppends(missing); count == 0 {
+		return err
+	}
+	return s.discarded.WriteSet(discarded.NewSet(discarded.KindCommitted), missing)
 }
 
 // removeRecoveryFiles deletes the report first, because without the kept WAL it would make the node leave again.
@@ -163,7 +202,11 @@ func (s *Store) buildReport(ctx context.Context) (*recoverypb.Report, error) {
 	}
 	header := backup.Header{IsFull: true}
 	err := s.planSalvage(ctx, api.BackupRequest{}, &header, func(view *machine.View, _ bool) (err error) {
-		if header.Manifest, err = view.Manifest(); err == nil && view.Position() > 0 {
+		if view.Position() == 0 {
+			// Without its Raft state the node has no salvage, and peers fetch its log up to StoredPosition.
+			return nil
+		}
+		if header.Manifest, err = view.Manifest(); err == nil {
 			header.Lineage, err = view.Lineage(s.config.Realm)
 		}
 		return err

@@ -100,6 +100,7 @@ func (s *Store) askMembers(ctx context.Context, members []api.Member) ([]*surviv
 }
 
 // newSurvey takes the membership from the answer with the latest state.
+// That may have the addresses from before a move, so a survivor keeps the one at which it has answered.
 func newSurvey(answers map[string]*survivor) (*survey, error) {
 	all := new(survey)
 	for _, answer := range answers {
@@ -112,10 +113,17 @@ func newSurvey(answers map[string]*survivor) (*survey, error) {
 	}
 	result := &survey{members: decodeMembers(base.report.GetMembership().GetPrevious())}
 	slices.SortFunc(result.members, func(a, b api.Member) int { return cmp.Compare(a.Name, b.Name) })
-	for _, member := range result.members {
-		if answer := answers[member.Name]; answer != nil {
-			answer.Member, result.survivors = member, append(result.survivors, answer)
+	for index := range result.members {
+		member := &result.members[index]
+		answer := answers[member.Name]
+		if answer == nil {
+			continue
 		}
+		if answer.PeerAddress != "" && answer.PeerAddress != member.PeerAddress {
+			member.PeerAddress = answer.PeerAddress
+			member.GRPCAddress, member.HTTPAddress = cmp.Or(answer.GRPCAddress, member.GRPCAddress), cmp.Or(answer.HTTPAddress, member.HTTPAddress)
+		}
+		answer.Member, result.survivors = *member, append(result.survivors, answer)
 	}
 	if !slices.Contains(result.survivors, base) {
 		return nil, api.Errorf(api.CodeFailedPrecondition, "node %s has the latest state, but was removed from the realm; stop it, or salvage it", base.Name)

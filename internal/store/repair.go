@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
@@ -59,6 +60,11 @@ func (s *Store) requestRepair() { notify.Signal(s.repairRequests) }
 
 // runRepairs restores all that this node must hold and has lost: damaged blocks, and then missing segments.
 func (s *Store) runRepairs(ctx context.Context) error {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	tasks.Go(func() { s.runOwnLogRepairs(ctx) })
 	// peersOnlyUntil is zero while nothing is damaged.
 	var peersOnlyUntil time.Time
 	for hasFailed := false; ; {

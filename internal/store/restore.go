@@ -40,6 +40,9 @@ func (s *Store) Restore(ctx context.Context, request api.RestoreRequest, input i
 	}
 	err = s.runBootstrap(ctx, func(version format.Version) error {
 		planned, err := s.planRestore(request, input, version)
+		if err == nil {
+			err = planned.checkPointIsComplete(ctx)
+		}
 		if err != nil {
 			return classifyStagingError(err)
 		}
@@ -79,7 +82,7 @@ func planSources(request api.RestoreRequest, sources *restoreSources, common for
 func (s *Store) runRestore(ctx context.Context, planned *plannedRestore, search CopySearchFunc) (api.Incarnation, error) {
 	s.isRestoring.Store(true)
 	defer s.isRestoring.Store(false)
-	staging, err := s.stagePlan(planned)
+	staging, err := s.stagePlan(ctx, planned)
 	if err != nil {
 		return api.Incarnation{}, err
 	}
@@ -88,7 +91,9 @@ func (s *Store) runRestore(ctx context.Context, planned *plannedRestore, search 
 	if recovery := planned.recovery; err == nil && recovery != nil {
 		id = recovery.id
 		staging.ContinueRole(recovery.salvage)
-		err = s.extendFromSurvivors(ctx, staging, recovery.survivors)
+		if err = s.extendFromSurvivors(ctx, staging, recovery.survivors); err == nil {
+			err = s.shortenUnsuppliedMirrors(ctx, planned, staging, copies)
+		}
 	}
 	if err == nil {
 		err = staging.AddUncommittedEvents(planned.uncommitted)

@@ -64,21 +64,25 @@ func (s *Store) listRestoreSources(request api.RestoreRequest, input io.Reader) 
 		return nil, err
 	}
 	sources.addFile(file)
-	if s.archive == nil || request.IgnoreArchive || slices.Contains(request.IgnoreCopies, "*") {
+	switch {
+	case request.IgnoreArchive || slices.Contains(request.IgnoreCopies, "*") || s.archive == nil && !file.Manifest.WasArchived():
 		return sources, nil
+	case s.archive == nil:
+		return nil, api.Errorf(api.CodeFailedPrecondition, "realm %q has an archive, which may have later events, but the configuration of node %s has no archive.url; "+
+			"set it on every node, or pass --ignore-archive to restore without the archive", s.config.Realm, s.config.Node)
 	}
 	sources.request.History = request.ArchiveHistory
 	if err := s.addArchivedSources(sources); err != nil {
 		return nil, newArchiveReadError(err)
 	}
 	// A backup without the merged order does not record whether its realm had an archive.
-	if len(sources.request.Found) == 0 && (file.Manifest.WasArchived() || !file.IsFull) {
+	if !sources.request.HasFoundOwnFleet() && (file.Manifest.WasArchived() || !file.IsFull) {
 		return sources, s.checkArchiveIsNew()
 	}
 	return sources, nil
 }
 
-// checkArchiveIsNew refuses an empty archive, which may be an unmounted one, unless the operator has declared it new.
+// checkArchiveIsNew refuses an archive without this fleet, which may be an unmounted or a wrong one, unless the operator has declared it new.
 func (s *Store) checkArchiveIsNew() error {
 	isNew, err := s.archive.IsNewArchive(s.lifetime)
 	if err != nil {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"slices"
 
 	"github.com/kolvana/realmlog/api"
@@ -58,8 +59,8 @@ func (p *plannedRestore) checkFormat(common format.Version) error {
 }
 
 // stagePlan writes the sources of planned into this node's logs.
-func (s *Store) stagePlan(planned *plannedRestore) (*machine.Staging, error) {
-	staging, err := s.stageBase(planned)
+func (s *Store) stagePlan(ctx context.Context, planned *plannedRestore) (*machine.Staging, error) {
+	staging, err := s.stageBase(ctx, planned)
 	for index := 0; err == nil && index < len(planned.Extensions); index++ {
 		err = planned.stageExtension(staging, planned.Extensions[index])
 	}
@@ -74,29 +75,42 @@ func (s *Store) stagePlan(planned *plannedRestore) (*machine.Staging, error) {
 	return staging, nil
 }
 
-func (s *Store) stageBase(planned *plannedRestore) (*machine.Staging, error) {
+func (s *Store) stageBase(ctx context.Context, planned *plannedRestore) (*machine.Staging, error) {
 	first := planned.listStaged()[0]
-	if planned.isInPlace() {
-		return s.machine.StartStagingInPlace(first.manifest)
+	switch {
+	case planned.isInPlace():
+		staging, err := s.machine.StartStagingInPlace(first.manifest)
+		if err != nil {
+			return nil, err
+		}
+		return staging, s.fillMirrorsFromArchive(ctx, planned, staging)
+	case first.point != nil:
+		return s.stagePoint(ctx, planned)
+	case planned.Base != nil:
+		return s.stageBackup(first)
 	}
-	if planned.Base == nil {
-		first.manifest = first.manifest.WithoutMirrors()
-	}
-	staging, err := s.machine.StartStaging(first.manifest)
+	return s.startStaging(first.manifest.WithoutMirrors())
+}
+
+func (s *Store) stageBackup(content sourceContent) (*machine.Staging, error) {
+	staging, err := s.startStaging(content.manifest)
 	if err != nil {
 		return nil, err
 	}
-	if err := vfs.WriteFileAtomic(s.config.FS, s.buildPath(stagedMarker), nil); err != nil {
+	staging.IsFullBackup = content.isFull
+	return staging, staging.AddBackup(content.readBlocks)
+}
+
+func (s *Store) startStaging(manifest machine.Manifest) (*machine.Staging, error) {
+	staging, err := s.machine.StartStaging(manifest)
+	if err != nil {
 		return nil, err
 	}
-	switch {
-	case first.point != nil:
-		err = staging.AddRestorePoint(*first.point, runDownloads)
-	case planned.Base != nil:
-		staging.IsFullBackup = first.isFull
-		err = staging.AddBackup(first.readBlocks)
-	}
-	return staging, err
+	return staging, s.markStaged(staging)
+}
+
+func (s *Store) markStaged(staging *machine.Staging) error {
+	return staging.RunStep(func() error { return vfs.WriteFileAtomic(s.config.FS, s.buildPath(stagedMarker), nil) })
 }
 
 // stageExtension corrects the plan for each mirror whose conflict only its blocks reveal.

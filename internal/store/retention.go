@@ -84,12 +84,15 @@ func (s *Store) deleteExcess(ctx context.Context, excessBytes int64) error {
 // releaseSegments releases the segments that exceed the budget, oldest first.
 func (s *Store) releaseSegments(ctx context.Context, excessBytes int64) error {
 	request := machine.ReleaseRequest{Failures: map[string]error{}}
-	if s.config.Retention.MaxAge > 0 {
-		request.ExpiredAge = s.archiveClock.readAge(s.machine.View().ArchiveAge()) - s.config.Retention.MaxAge
-	}
-	for count := 0; count < maxReleasesPerPass && (excessBytes > 0 || request.ExpiredAge > 0); count++ {
-		request.NeedsSpace = excessBytes > 0
-		release, found := s.machine.View().PlanRelease(ctx, request)
+	for range maxReleasesPerPass {
+		view := s.machine.View()
+		if s.config.Retention.MaxAge > 0 {
+			request.ExpiredAge = s.archiveClock.readAge(view.ArchiveAge()) - s.config.Retention.MaxAge
+		}
+		if request.NeedsSpace = excessBytes > 0; !request.NeedsSpace && request.ExpiredAge <= 0 {
+			break
+		}
+		release, found := view.PlanRelease(ctx, request)
 		if !found {
 			break
 		}

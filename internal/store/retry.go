@@ -66,6 +66,9 @@ func (r retryingMachine) Apply(entries []consensus.Entry) error {
 	if err := r.store.ownDirectory.checkStamp(); err != nil {
 		return err
 	}
+	if err := r.retry(func() error { return r.store.endStaging(nil) }); err != nil {
+		return err
+	}
 	if err := r.retry(func() error { return r.CompleteRoleChange(r.store.lifetime, entries) }); err != nil {
 		return err
 	}
@@ -86,7 +89,10 @@ func (r retryingMachine) Checkpoint() (manifest []byte, retryingSync func() erro
 }
 
 func (r retryingMachine) Install(ctx context.Context, manifest []byte) error {
-	err := r.store.installRestoredMirrors(ctx, manifest)
+	err := r.store.retryWhileBlocked(ctx, 0, func() error { return r.store.endStaging(manifest) })
+	if err == nil {
+		err = r.store.installRestoredMirrors(ctx, manifest)
+	}
 	if err == nil {
 		err = r.store.retryWhileBlocked(ctx, 0, func() error { return r.Machine.Install(ctx, manifest) })
 	}

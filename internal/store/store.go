@@ -242,7 +242,7 @@ func (s *Store) Run(ctx context.Context) error {
 	context.AfterFunc(ctx, s.stop)
 	for _, run := range []func(context.Context) error{
 		s.consensus.Run, s.resources.Run, s.runMirrorMonitors, s.runDiskMonitor,
-		s.runReadinessMonitor, s.runRepairs, s.runScrubber, s.unstageOnceBootstrapped, s.detectAbandonedRealm,
+		s.runReadinessMonitor, s.runRepairs, s.runScrubber, s.detectAbandonedRealm,
 		s.runComparisons, s.runDiscardMonitor, s.runArchiver, s.runRetention, s.runFloorWriter, s.runFileDeletion, s.runSalvageStateWriter,
 		s.runJournalCheckpoints, s.runPriority, s.runDemotion, s.runRecovery,
 	} {

@@ -5,22 +5,15 @@ import "context"
 // maxVerifiedSegments of each log keep the cost of Verify independent of the size of the archive.
 const maxVerifiedSegments = 256
 
-// verifyArchive reads the realm's latest restore point, if this node leads.
+// verifyArchive reads what a restore would get. Each node has its own archive.url, and the leader can change between
+// the calls to the nodes, so a follower checks all but the sample of the segments too.
 func (s *Store) verifyArchive(ctx context.Context) error {
-	if s.archive == nil || s.findLeadingTerm() == 0 {
+	if s.archive == nil || !s.consensus.Status().Confirmed || s.IsSuperseded() {
 		return nil
 	}
-	view := s.machine.View()
-	history, err := view.ReadOwnHistory()
-	if err != nil {
-		return err
+	maxSegments := 1
+	if s.findLeadingTerm() > 0 {
+		maxSegments = maxVerifiedSegments
 	}
-	point, err := s.archive.LoadPoint(ctx, s.config.Realm, history)
-	if err != nil {
-		return err
-	}
-	if err := view.CheckLatestPoint(history, point); err != nil {
-		return err
-	}
-	return s.archive.Verify(ctx, point.Logs, maxVerifiedSegments, s.paceUpload)
+	return s.machine.View().VerifyArchive(ctx, maxSegments, s.paceUpload)
 }

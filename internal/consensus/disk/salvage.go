@@ -1,8 +1,15 @@
 package disk
 
 import (
-	"github.com/google/uuid"
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"slices"
 
+	"github.com/google/uuid"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/consensus/wire"
 	"github.com/kolvana/realmlog/internal/log/wal"
 )
@@ -56,4 +63,29 @@ func (r *stateRepeater) addRecord(record *wire.Record) {
 	if record.Checkpoint != nil {
 		r.remainingCount = stateRepeatCount
 	}
+}
+
+// SalvageEntries returns the payloads of the intact entries of the damaged WAL that directory keeps, if any.
+// They are in the order of their indexes, with gaps, and need not be committed.
+func SalvageEntries(disk vfs.FS, directory string) (payloads []wire.Payload, _ error) {
+	var entries []*raftpb.Entry
+	_, err := wal.Salvage(disk, filepath.Join(directory, damagedWALName), func(data []byte) {
+		record, err := wire.DecodeRecord(slices.Clone(data))
+		if err != nil || len(record.Entries) == 0 {
+			return
+		}
+		for len(entries) > 0 && entries[len(entries)-1].GetIndex() >= record.Entries[0].GetIndex() {
+			entries = entries[:len(entries)-1]
+		}
+		entries = append(entries, record.Entries...)
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, entry := range entries {
+		if payload, err := wire.DecodePayload(entry.GetData()); err == nil && entry.GetType() == raftpb.EntryNormal {
+			payloads = append(payloads, payload)
+		}
+	}
+	return payloads, err
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/log/archive"
-	"github.com/kolvana/realmlog/internal/log/eventlog"
 	"github.com/kolvana/realmlog/internal/log/indexedlog"
 )
 
@@ -20,6 +19,10 @@ type RestorePoint struct {
 	Manifest
 	Logs   []archive.Log
 	reader *archive.Reader
+	// keptStarts has, by Log.PeerName, the end of the archived prefix of each log whose local copy PreparePoint continues.
+	keptStarts map[string]event.Mark
+	// lacksMergedOrder means that PreparePoint has removed that.
+	lacksMergedOrder bool
 }
 
 // ListRestorePoints returns the latest point of each history of realm, or of all realms if that is empty.
@@ -100,8 +103,12 @@ func describePoints(points []RestorePoint) string {
 
 // HasMark reports whether the log with the given Log.PeerName has mark.
 func (p RestorePoint) HasMark(logName string, mark event.Mark) (bool, error) {
-	log, err := p.reader.LoadLog(archive.FindLog(p.Logs, logName))
-	if err != nil || log.End() < mark.Position {
+	listed := archive.FindLog(p.Logs, logName)
+	if end := listed.End(); end.Position <= mark.Position || listed.Catalog.End.Position == mark.Position {
+		return end == mark || listed.Catalog.End == mark, nil
+	}
+	log, err := p.reader.OpenEvents(listed)
+	if err != nil {
 		return false, err
 	}
 	archived, err := log.MarkAt(mark.Position)
@@ -126,18 +133,24 @@ func (p RestorePoint) PlanMirrorBackup(origin string) (Manifest, *indexedlog.Log
 	return manifest, log, cmp.Or(err, checkpointErr)
 }
 
-// AddRestorePoint replaces AddBlock for the Staging of the manifest of point. Of each mirror and the merge log it downloads only the events
-// after the last segment. It calls runAll with the count of logs and a function that stages one, which may run concurrently.
-func (s *Staging) AddRestorePoint(point RestorePoint, runAll func(count int, stage func(logIndex int) error) error) error {
-	s.IsFullBackup, s.hasOwnEvents = true, true
+// AddRestorePoint replaces AddBlock for the Staging of the manifest of point. Of each mirror and the merge log it downloads
+// only the events after the last segment, or after the local copy that PreparePoint has chosen. It may return an *archive.Loss.
+func (s *Staging) AddRestorePoint(point RestorePoint, runAll RunAllFunc) error {
+	s.IsFullBackup, s.hasOwnEvents = !point.lacksMergedOrder, true
 	state := &s.manifest.state
-	state.histories = copyHistories(state.histories)
-	state.archive.mergeFloor = state.archive.findLog(MergeLogName).Catalog.End
-	starts := []event.Mark{s.manifest.Floor(), state.archive.mergeFloor}
-	for index := range state.histories {
-		history := state.histories[index]
-		state.releasePrefix(history, state.findReleasableEnd(history))
-		starts = append(starts, history.Placement.Released())
+	starts := make([]event.Mark, len(s.logs))
+	for index, log := range s.logs {
+		start, isKept := point.keptStarts[log.PeerName]
+		if !isKept {
+			start = state.findDownloadStart(log)
+		}
+		switch {
+		case log.History != nil:
+			state.releasePrefix(log.History, start)
+		case log.PeerName == MergeLogName:
+			state.archive.mergeFloor = start
+		}
+		starts[index] = state.findDeletedEnd(log)
 	}
 	marks := s.manifest.Marks()
 	return runAll(len(s.logs), func(logIndex int) error {
@@ -145,22 +158,28 @@ func (s *Staging) AddRestorePoint(point RestorePoint, runAll func(count int, sta
 	})
 }
 
-// downloadLog replaces the content of target with the archived events from the block boundary start to end.
+// downloadLog gives target the events from the block boundary start to end.
 func (s *Staging) downloadLog(point RestorePoint, target Log, start, end event.Mark) error {
-	source, err := point.reader.LoadLog(archive.FindLog(point.Logs, target.PeerName))
-	if err != nil {
-		return err
-	}
-	log := target.Writable()
-	err = s.runStep(func() error { return log.Truncate(0) })
-	if err == nil && start.Position > 0 {
-		err = s.runStep(func() error { return log.SkipTo(start) })
-	}
-	for blocks := []byte(nil); err == nil && log.End() < end.Position; {
-		blocks, _, err = source.Export(blocks[:0], eventlog.Range{First: log.End() + 1, Last: end.Position}, eventlog.MaxFetchBytes)
-		if err == nil {
-			err = s.runStep(func() error { return log.AppendBlock(blocks, true) })
+	log, kept := target.Writable(), start
+	err := s.runStep(func() error {
+		if _, isKept := point.keptStarts[target.PeerName]; isKept {
+			kept = findIntactEnd(target.Events, start, end)
 		}
+		if kept == start {
+			return errors.Join(log.Truncate(0), skipToMark(log, start))
+		}
+		// No chain hash proves that the events before an absent range are of this history.
+		if absent := target.Events.ListAbsent(); len(absent) > 0 && target.History != nil {
+			if err := dropPrefix(target.Indexed, MirrorCheck{}, start.Position); err != nil {
+				return err
+			}
+		}
+		return truncateIfLonger(log, kept.Position)
+	})
+	if err == nil {
+		err = point.readBlocks(archive.FindLog(point.Logs, target.PeerName), kept, end, func(blocks []byte) error {
+			return s.runStep(func() error { return log.AppendBlock(blocks, true) })
+		})
 	}
 	if err != nil {
 		return err

@@ -109,12 +109,7 @@ func TestRestoredRealmReadsItsLocalEventsWhileTheArchiveIsUnreachable(t *testing
 	r.openNode(vfs.NewMemory())
 	staging, err := r.StartStaging(points[0].Manifest)
 	require.NoError(t, err)
-	require.NoError(t, staging.AddRestorePoint(points[0], func(count int, stage func(int) error) (err error) {
-		for index := range count {
-			err = errors.Join(err, stage(index))
-		}
-		return err
-	}))
+	require.NoError(t, staging.AddRestorePoint(points[0], runSequentially))
 	restored, _, err := staging.Finish("restored", "")
 	require.NoError(t, err)
 	require.NoError(t, r.Install(t.Context(), restored.Encode()))

@@ -2,6 +2,7 @@ package machine
 
 import (
 	"context"
+	"errors"
 	"math"
 
 	"github.com/kolvana/realmlog/api"
@@ -33,4 +34,39 @@ func (p RestorePoint) VerifyHistory(ctx context.Context, pace func(context.Conte
 		return api.Errorf(api.CodeNotFound, "the manifest of history %s is missing", p.HistoryID())
 	}
 	return p.reader.Verify(ctx, latest.Logs, math.MaxInt, pace)
+}
+
+// VerifyArchive checks that the store lists every segment, and reads the tail, the pieces and up to maxSegments segments of each log.
+func (v *View) VerifyArchive(ctx context.Context, maxSegments int, pace func(context.Context, int) error) error {
+	reader, realm := v.machine.config.Archive, v.machine.realm
+	history, err := v.ReadOwnHistory()
+	if err != nil {
+		return err
+	}
+	point, err := reader.LoadPoint(ctx, realm, history)
+	if err != nil {
+		return err
+	}
+	if err := v.CheckLatestPoint(history, point); err != nil {
+		return err
+	}
+	if len(point.Logs) == 0 {
+		// Until its first upload, a restored realm reads through the catalogs of the previous history.
+		for _, recorded := range v.state.archive.logs {
+			point.Logs = append(point.Logs, archive.Log{Name: recorded.Name, Catalog: recorded.Catalog})
+		}
+	}
+	err = errors.Join(reader.Verify(ctx, point.Logs, maxSegments, pace), reader.VerifyTail(ctx, realm, history, pace))
+	if err != nil {
+		return err
+	}
+	catalogs := make([]archive.Log, len(point.Logs))
+	for index, log := range point.Logs {
+		catalogs[index] = archive.Log{Name: log.Name, Catalog: log.Catalog}
+	}
+	missing, err := reader.ListMissing(ctx, realm, catalogs)
+	if len(missing) > 0 {
+		return missing[0]
+	}
+	return err
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/log/archive"
 	"github.com/kolvana/realmlog/internal/log/indexedlog"
 	"github.com/kolvana/realmlog/internal/store/machine"
@@ -54,4 +55,39 @@ func TestPointBeforeTheRecordedOneIsReported(t *testing.T) {
 	require.ErrorContains(t, r.View().CheckLatestPoint(history, archive.Point{}), "is missing")
 	require.ErrorContains(t, r.View().CheckLatestPoint(history, points[0]), "is missing")
 	require.NoError(t, r.View().CheckLatestPoint(history, points[1]))
+}
+
+func TestRepairKeepsTheSegmentsOfAMirrorInACopyFromBeforeARestore(t *testing.T) {
+	r := newArchivedRealm(t)
+	r.mirrorAndDelete(1200)
+	points, err := machine.ListRestorePoints(archive.NewReader(t.Context(), archive.ReaderConfig{Store: r.objects, Resources: indexedlog.NewResources(indexedlog.ResourceOptions{})}), "hq")
+	require.NoError(t, err)
+	r.openNode(vfs.NewMemory())
+	staging, err := r.StartStaging(points[0].Manifest)
+	require.NoError(t, err)
+	require.NoError(t, staging.AddRestorePoint(points[0], runSequentially))
+	restored, _, err := staging.Finish("restored", "")
+	require.NoError(t, err)
+	require.NoError(t, r.Install(t.Context(), restored.Encode()))
+	r.mirrorAndDelete(1700)
+	history, err := r.View().ReadOwnHistory()
+	require.NoError(t, err)
+	var keys []string
+	for object, err := range r.objects.List(t.Context(), "hq/"+history.String(), "") {
+		require.NoError(t, err)
+		keys = append(keys, object.Key)
+	}
+	require.NoError(t, r.objects.Delete(t.Context(), keys...))
+
+	r.repairArchive()
+	gaps := r.View().ArchivedLog("site.0").Gaps
+	require.Len(t, gaps, 1)
+	require.EqualValues(t, 1024, gaps[0].After.Position)
+}
+
+func runSequentially(count int, run func(index int) error) (err error) {
+	for index := range count {
+		err = errors.Join(err, run(index))
+	}
+	return err
 }

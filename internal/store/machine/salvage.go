@@ -53,7 +53,7 @@ func (v *View) evaluateAppends(entries []core.Entry) ([]api.Event, error) {
 			for index := range b.appends {
 				b.lookups = append(b.lookups, make([]indexedlog.Lookup, countLookups(&b.appends[index]))...)
 			}
-			if err := b.evaluateAppend(new(outcome)); err != nil {
+			if err := b.evaluateCommand(command, new(outcome)); err != nil {
 				return nil, err
 			}
 		}

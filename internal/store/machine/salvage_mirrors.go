@@ -152,6 +152,9 @@ func (s *Staging) mergeUnorderedMirrors() error {
 	for index := range state.histories {
 		history := state.histories[index]
 		mergedEnd, isExtended := s.extendedAfter[history.LogName()]
+		if state.mergeTip.End == 0 {
+			mergedEnd = 0
+		}
 		if mergedEnd = max(mergedEnd, history.Base.Position); (isExtended || state.mergeTip.End == 0) && history.Watermark.Position > mergedEnd {
 			runs = append(runs, mergelog.Run{Source: firstMirrorIndex + mergelog.Source(index), Count: uint64(history.Watermark.Position - mergedEnd)})
 		}

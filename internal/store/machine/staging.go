@@ -39,14 +39,25 @@ func (m *Machine) CheckBackupRealm(manifest Manifest) error {
 // StartStaging prepares the logs for the backup that manifest describes. Blocks
 // that an earlier Staging wrote are kept as far as they match.
 func (m *Machine) StartStaging(manifest Manifest) (*Staging, error) {
+	return m.startStaging(manifest, func(Log) bool { return false })
+}
+
+// startStaging leaves each log for which isKept is true to its caller.
+func (m *Machine) startStaging(manifest Manifest, isKept func(Log) bool) (*Staging, error) {
 	if err := m.CheckBackupRealm(manifest); err != nil {
 		return nil, err
 	}
 	manifest.state = manifest.state.removePlacements()
 	s := &Staging{machine: m, manifest: manifest, ownMark: manifest.OwnMark, extendedAfter: map[string]api.Position{}}
 	return s, s.runStep(func() (err error) {
+		if err := m.closeMirrors(); err != nil {
+			return err
+		}
 		s.logs, err = m.openLogs(&manifest.state)
 		for _, log := range s.logs {
+			if isKept(log) {
+				continue
+			}
 			if absent := log.Events.ListAbsent(); len(absent) > 0 && log.Indexed != m.own {
 				err = errors.Join(err, log.Writable().Truncate(0))
 			}
@@ -71,6 +82,12 @@ func (m *Machine) endStaging() {
 	defer m.stagingMutex.Unlock()
 	m.isBootstrapped = true
 }
+
+// EndStaging is endStaging for a caller that has yet to pass the logs to consensus.
+func (m *Machine) EndStaging() { m.endStaging() }
+
+// RunStep runs step unless the realm is bootstrapped.
+func (s *Staging) RunStep(step func() error) error { return s.runStep(step) }
 
 func (s *Staging) runStep(step func() error) error {
 	s.machine.stagingMutex.Lock()
@@ -166,15 +183,30 @@ func (s *Staging) Finish(id, fenceID string) (manifest Manifest, incarnation api
 		if err := s.mergeUnorderedMirrors(); err != nil {
 			return err
 		}
-		for _, log := range s.logs {
-			if _, err := log.Events.Sync(); err != nil {
-				return err
-			}
+		if err := s.SyncLogs(); err != nil {
+			return err
 		}
-		manifest, err = s.buildManifest()
+		if manifest, err = s.buildManifest(); err != nil {
+			return err
+		}
+		// A mirror remembers the highest watermark with which it was opened.
+		if err := s.machine.closeMirrors(); err != nil {
+			return err
+		}
+		s.logs, err = s.machine.openLogs(&manifest.state)
 		return err
 	})
 	return manifest, incarnation, err
+}
+
+// SyncLogs makes the staged events durable.
+func (s *Staging) SyncLogs() error {
+	for _, log := range s.logs {
+		if _, err := log.Events.Sync(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *Staging) startIncarnation(id string) error {

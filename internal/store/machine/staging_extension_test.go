@@ -34,12 +34,7 @@ func (r *archivedRealm) continuePointWithFile(file []byte) (ids []string) {
 	r.openNode(vfs.NewMemory())
 	staging, err := r.StartStaging(points[0].Manifest)
 	require.NoError(t, err)
-	require.NoError(t, staging.AddRestorePoint(points[0], func(count int, stage func(int) error) (err error) {
-		for index := range count {
-			err = errors.Join(err, stage(index))
-		}
-		return err
-	}))
+	require.NoError(t, staging.AddRestorePoint(points[0], runSequentially))
 	var longerMirrors []int
 	if reader.Manifest.Marks()[2].Position > points[0].Marks()[2].Position {
 		longerMirrors = []int{0}

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"path/filepath"
 
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/bincodec"
 	"github.com/kolvana/realmlog/internal/base/vfs"
 )
 
@@ -13,11 +15,18 @@ func (m *Machine) StartStagingInPlace(manifest Manifest) (*Staging, error) {
 	if err := m.CheckBackupRealm(manifest); err != nil {
 		return nil, err
 	}
-	s := &Staging{IsFullBackup: true, machine: m, manifest: manifest, ownMark: manifest.OwnMark, hasOwnEvents: true, isInPlace: true}
+	manifest.state.histories = copyHistories(manifest.state.histories)
+	s := &Staging{IsFullBackup: true, machine: m, manifest: manifest, ownMark: manifest.OwnMark, hasOwnEvents: true, isInPlace: true, extendedAfter: map[string]api.Position{}}
 	return s, s.runStep(func() (err error) {
 		m.useCheckpoint(manifest.state.deleted)
 		s.logs, err = m.openLogs(&manifest.state)
-		return errors.Join(err, checkReaches(m.realm, m.own, manifest.OwnMark), checkReaches(MergeLogName, m.merge, manifest.MergeMark))
+		mergeErr := checkReaches(MergeLogName, m.merge, manifest.MergeMark)
+		if errors.Is(mergeErr, bincodec.ErrCorrupt) {
+			// An interrupted recovery has replaced the merged order.
+			s.removeMergedOrder()
+			mergeErr = nil
+		}
+		return errors.Join(err, checkReaches(m.realm, m.own, manifest.OwnMark), mergeErr)
 	})
 }
 

@@ -16,6 +16,8 @@ type LinkedMirror struct {
 	Holder string
 	// IsStandby means that Holder is trusted with the whole own log. Only then may it supply that of a third realm, which it could forge.
 	IsStandby bool
+	// IsOriginLinked means that Realm has answered too.
+	IsOriginLinked bool
 	// Obstacle is why the log cannot be fetched, or "".
 	Obstacle string
 	// Fetch extends a sink to End. CheckAnchor only verifies that the log continues anchor.

@@ -96,3 +96,17 @@ func findObstacle(mirror Log, offered, staged []Log) string {
 	}
 	return ""
 }
+
+// ShortenLog records that the log called name ends at position end, if the plan has more, because only source has had the rest.
+func (p *Plan) ShortenLog(name string, end api.Position, source string) {
+	index := p.findLog(name)
+	if index < 0 || p.Logs[index].Position <= end {
+		return
+	}
+	// A later source may have raised the position.
+	if p.Base != nil && p.Logs[index].Source != p.Base.Name {
+		return
+	}
+	p.Omitted = append(p.Omitted, api.RestoredLog{Name: name, Position: p.Logs[index].Position, Source: source})
+	p.Logs[index].Position = end
+}

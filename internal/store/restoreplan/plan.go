@@ -112,8 +112,13 @@ func (p *planner) selectSources() (used, excluded []*Source, _ error) {
 	return used, excluded, nil
 }
 
-func (p *planner) isOtherFleet(source *Source) bool {
-	return p.Named != nil && len(p.Named.Lineage) > 0 && len(source.Lineage) > 0 && p.Named.Lineage[0].ID != source.Lineage[0].ID
+func (r Request) isOtherFleet(source *Source) bool {
+	return r.Named != nil && len(r.Named.Lineage) > 0 && len(source.Lineage) > 0 && r.Named.Lineage[0].ID != source.Lineage[0].ID
+}
+
+// HasFoundOwnFleet reports whether one of Found may be of the fleet of Named.
+func (r Request) HasFoundOwnFleet() bool {
+	return slices.ContainsFunc(r.Found, func(source *Source) bool { return !r.isOtherFleet(source) })
 }
 
 // isAncestor reports whether a restore has replaced the history of source by that of the named source.
