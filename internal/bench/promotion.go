@@ -284,9 +284,12 @@ func (p *promotion) measureTakeover(endsBefore map[string]api.Position) (plan ap
 			return nil
 		})
 	}
-	measureStep("the command has ended", &p.result.CommandSeconds, func() (err error) {
-		plan, err = p.standby.local.Promote(p.ctx)
-		return err
+	measureStep("the command has ended", &p.result.CommandSeconds, func() error {
+		// The command fails if it begins as a planned switch, before the standby has noticed the fault.
+		return fleet.Poll(p.ctx, func() (err error) {
+			plan, err = p.standby.local.Promote(p.ctx)
+			return err
+		})
 	})
 	measureStep("appends work", &p.result.AppendSeconds, func() error {
 		return fleet.Poll(p.ctx, func() error {

@@ -27,7 +27,7 @@ func newPromoteCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "promote",
 		Short: "Make a standby serve the realm of headquarters",
-		Long: "Run this against the standby. While headquarters is linked, it hands over every event first. " +
+		Long: "Run this against the standby. While headquarters is linked, it hands over every event first, or the command fails. " +
 			"Otherwise its events that the standby lacks are lost. After an interruption, repeat the command.",
 		Example: "  realmlog promote --endpoint standby-1:7401 --dry-run\n  realmlog promote --endpoint standby-1:7401 --yes",
 		Args:    rejectArguments,
@@ -61,10 +61,8 @@ func runPromotion(command *cobra.Command, request api.PromoteRequest) error {
 		if err := requireConfirmation(command, "promote "+describePromotion(result)); err != nil {
 			return err
 		}
-		if isPreconfirmed, _ := command.Flags().GetBool("yes"); !isPreconfirmed {
-			// The user has agreed to this plan only, and the link may fail before the request.
-			request.Planned = result.IsLossless
-		}
+		// The link may fail before the request, which must not turn this plan into a loss.
+		request.Planned = result.IsLossless
 		verb = "promoted"
 		err = repeatAcrossRestarts(command.Context(), func(ctx context.Context) (bool, error) {
 			next, err := promote(ctx, request)

@@ -20,7 +20,7 @@ func (n *node) openChunkStore(peers routedNetwork) {
 	}
 	n.chunkStore = chunkstore.New(chunkstore.Config{
 		Realm: n.config.Realm, Node: n.config.Node, Directory: filepath.Join(n.config.DataDirectory, "outputs"),
-		Log: service.AssumeCurrentHistory(n.service), Peers: peers, Links: n.shipper, Upstreams: upstreams, CountSpareBytes: n.store.CountSpareBytes,
+		Log: fencedReadStore{service.AssumeCurrentHistory(n.service)}, Peers: peers, Links: n.shipper, Upstreams: upstreams, CountSpareBytes: n.store.CountSpareBytes,
 		IsStandby:   n.config.Realm == n.config.describeFailover().Standby,
 		ListMembers: func() []api.Member { return n.store.Consensus().Status().Members },
 		IsLeader: func() bool {
@@ -29,6 +29,13 @@ func (n *node) openChunkStore(peers routedNetwork) {
 		},
 		ReadActiveJobs: func(ctx context.Context) (model.JobSet, error) { return n.orchestrator.ReadActiveJobs(ctx) },
 	})
+}
+
+// fencedReadStore lets a fenced realm hand over its large outputs.
+type fencedReadStore struct{ api.Store }
+
+func (s fencedReadStore) ReadStream(ctx context.Context, request api.ReadStreamRequest) (api.StreamPage, error) {
+	return s.Store.ReadStream(store.AllowFencedReads(ctx), request)
 }
 
 // primary is the realm that a standby mirrors, with its events and its large outputs.

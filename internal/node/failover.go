@@ -41,7 +41,7 @@ func (c Config) ForRealm(realm string) Config {
 		return c
 	}
 	c.Uplinks = []Uplink{{Realm: failover.Primary, Addresses: failover.Addresses, Mirrors: []string{"*"}}}
-	c.Listen.Link, c.Listen.MQTT = "", ""
+	c.Listen.Link, c.Listen.MQTT, c.Listen.Kafka = "", "", ""
 	c.Exports, c.Relays, c.RemoteAppends, c.Priority = nil, nil, nil, nil
 	c.Archive, c.Retention, c.Builds.TrustedRealms = Archive{}, Retention{}, nil
 	return c

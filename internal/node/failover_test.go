@@ -28,6 +28,8 @@ func TestOneFileConfiguresBothRoles(t *testing.T) {
 	require.False(t, primary.Exports.Allows("site-01", "hq/private"))
 	require.Empty(t, primary.Uplinks)
 	require.Empty(t, standby.Listen.Link)
+	config.Listen.Kafka = "127.0.0.1:6"
+	require.Equal(t, []string{config.Listen.Kafka, ""}, []string{config.ForRealm("hq").Listen.Kafka, config.ForRealm("standby").Listen.Kafka})
 	require.Equal(t, config.Failover.Addresses, standby.Uplinks[0].Addresses)
 }
 

@@ -29,6 +29,9 @@ const (
 func (n *node) connectAPIs() {
 	n.backend, n.builds, n.maintenance = n.service, n.orchestrator, service.NewMaintenance(n.store, n.shipper, n.newPrimary)
 	n.administration, n.chunks = n.directory, n.chunkStore
+	if newRefusal := n.config.buildStandbyRefusal(); newRefusal != nil {
+		n.backend, n.builds = standbyBackend{n.backend, n.config.Realm, newRefusal}, standbyBuilds{n.builds, newRefusal}
+	}
 	if n.authority.RequiresCredentials() {
 		n.backend, n.builds, n.maintenance = auditing.NewBackend(n.backend, n.audit), auditing.NewBuilds(n.builds, n.audit), auditing.NewMaintenance(n.maintenance, n.audit)
 		n.chunks = access.NewOutputChunks(n.chunks, n.service, n.config.Realm)
@@ -48,6 +51,9 @@ func (n *node) serveGRPC(ctx context.Context) error {
 	options := access.NewServerOptions(n.authority, kurrentapi.ListDiscoveryMethods()...)
 	if n.config.Failover != nil {
 		options = append(options, grpcapi.RequireRealm(n.config.Realm)...)
+	}
+	if newRefusal := n.config.buildStandbyRefusal(); newRefusal != nil {
+		options = append(options, kurrentapi.RefuseCalls(newRefusal())...)
 	}
 	server := grpcapi.NewServer(grpcapi.Config{
 		Backend: n.backend, StatusChanged: n.store.Consensus().Changed, Admission: n.newAdmission(), Builds: n.builds, Maintenance: n.maintenance,

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kolvana/realmlog/internal/directory"
 	"github.com/kolvana/realmlog/internal/shipping/link"
+	"github.com/kolvana/realmlog/internal/store"
 	"github.com/kolvana/realmlog/internal/transport"
 	"github.com/kolvana/realmlog/internal/transport/mux"
 )
@@ -50,7 +51,7 @@ func (s *Shipper) loadDirectory() error {
 	if s.config.Records == nil {
 		return nil
 	}
-	return s.config.Records.LoadLog(context.Background())
+	return s.config.Records.LoadLog(store.AllowFencedReads(context.Background()))
 }
 
 // exchangeWithPeer runs one end of the directory exchange on a peer connection, whose gossip detects its failure.

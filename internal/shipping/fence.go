@@ -28,6 +28,10 @@ func (s *Shipper) CheckDisconnected(ctx context.Context, request api.FenceReques
 	if _, isMirrored := s.store.Origin(realm); !isMirrored {
 		return nil
 	}
+	if s.IsPrimaryLinked() && realm != s.policy.Failover.Primary {
+		return api.Errorf(api.CodeFailedPrecondition, "this standby mirrors realm %q through realm %q, which is linked and may be connected to it; "+
+			"pass an address of that realm to --from-mirror", realm, s.policy.Failover.Primary)
+	}
 	isConnected := func() bool {
 		_, found := s.view.Load().FindConnectedLink(realm)
 		return found

@@ -42,7 +42,7 @@ func startRealm(t *testing.T, config Config, wrapSocket func(net.Conn) net.Conn)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	identity := transport.Identity{Realm: config.Realm, Node: config.Realm + "-1"}
-	links := &transport.Endpoint{Local: identity, AcceptsOtherRealms: true}
+	links := &transport.Endpoint{Local: identity, AcceptsOtherRealms: true, AnyRealmChannel: link.ClaimChannel}
 	links.DialSocket = func(ctx context.Context, address string) (net.Conn, error) {
 		conn, err := socket.Dial(ctx, address)
 		if err == nil && wrapSocket != nil {

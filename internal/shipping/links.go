@@ -188,7 +188,7 @@ func (l *linkSet) isSuperseded(carried *link.Link) bool {
 	if !carried.ID.Dialed {
 		return l.checkFence(carried.ID.Realm) != nil
 	}
-	return replica.ReadOrigin(l.shipper.store, carried.ID.Realm).Promotion.Lineage.Supersedes(carried.Claim.History)
+	return isClaimSuperseded(carried.Claim, replica.ReadOrigin(l.shipper.store, carried.ID.Realm).Promotion)
 }
 
 func (l *linkSet) requestMove(move plan.Move) {

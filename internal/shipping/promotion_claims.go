@@ -24,6 +24,9 @@ import (
 
 // A promoted realm signs its lineage. That proof travels from it to the sites, and from any realm to the superseded data centre.
 // Only a node of the realm itself can make one, so a site can pass a promotion on but not invent it.
+//
+// A proof can be outdated, so it fences only what machine.Lineage.Overrides. Two data centres that both serve the realm
+// and reach each other compare their history.Rank, so one of them is fenced whatever their histories are.
 
 const (
 	// While a primary has no link to its standby, it asks the other data centre for its history
@@ -51,11 +54,37 @@ func (s *Shipper) buildClaim() (claim link.HistoryClaim, _ error) {
 		return claim, nil
 	}
 	lineage, err := s.store.Lineage(s.config.Realm)
-	claim.History = lineage.HistoryID()
-	if err == nil && slices.ContainsFunc(lineage, machine.Incarnation.IsPromotion) {
-		claim.Proof, err = s.config.Notary.SignStatement(lineage.Append([]byte(proofPrefix)))
+	claim.History, claim.Rank = lineage.HistoryID(), lineage.ComputeRank()
+	if err == nil && claim.Rank.Epoch > 0 {
+		claim.Proof, err = s.signLineage(lineage)
 	}
 	return claim, err
+}
+
+func (s *Shipper) signLineage(lineage machine.Lineage) ([]byte, error) {
+	return s.config.Notary.SignStatement(lineage.Append([]byte(proofPrefix)))
+}
+
+// buildServingClaim returns false unless this node has confirmed that its realm has a leader and is not fenced.
+func (s *Shipper) buildServingClaim(ctx context.Context) (claim link.HistoryClaim, isServing bool) {
+	if s.store.Consensus().Status().Leader == "" || s.awaitCommittedEvents(ctx) != nil || s.store.IsSuperseded() {
+		return claim, false
+	}
+	lineage, err := s.store.Lineage(s.config.Realm)
+	if err != nil || len(lineage) == 0 {
+		return claim, false
+	}
+	claim = link.HistoryClaim{History: lineage.HistoryID(), Rank: lineage.ComputeRank(), IsServing: true}
+	if view := s.store.View(); view.Floor().Position == 0 {
+		claim.Rank.FoundedAt, _ = view.ReadCommitTime(s.config.Realm, 1) // A log whose start is unreadable counts as the older one.
+	}
+	claim.Proof, err = s.signLineage(lineage)
+	return claim, err == nil
+}
+
+// isClaimSuperseded reports whether promotion has ended the history of claim.
+func isClaimSuperseded(claim link.HistoryClaim, promotion machine.Promotion) bool {
+	return promotion.Lineage.Supersedes(claim.History) || promotion.Lineage.Overrides(claim.Rank)
 }
 
 // verifyProof returns the zero value unless a node of realm has signed proof.
@@ -81,7 +110,7 @@ func (s *Shipper) learnPromotion(ctx context.Context, realm string, claim link.H
 		return known
 	}
 	claimed := s.verifyProof(realm, claim.Proof)
-	if !claimed.IsNewerThan(known) {
+	if !claimed.IsNewerThan(known) || known.Lineage.Overrides(claimed.Lineage.ComputeRank()) {
 		return known
 	}
 	ctx, cancel := context.WithTimeout(ctx, promotionCommitTimeout)
@@ -95,7 +124,7 @@ func (s *Shipper) learnPromotion(ctx context.Context, realm string, claim link.H
 // checkClaim reports whether the node that request has reached may carry a link. It tells a superseded one of the promotion.
 func (s *Shipper) checkClaim(ctx context.Context, request dialRequest, claim link.HistoryClaim) (isCurrent bool) {
 	promotion := s.learnPromotion(ctx, request.uplink.Realm, claim)
-	if !promotion.Lineage.Supersedes(claim.History) {
+	if !isClaimSuperseded(claim, promotion) {
 		return true
 	}
 	s.tasks.Go(func() {
@@ -130,27 +159,35 @@ func (s *Shipper) probeOtherDataCentre(ctx context.Context, carried *link.Link, 
 // serveClaims answers link.ExchangeClaims.
 func (s *Shipper) serveClaims(ctx context.Context, conn *transport.Conn) {
 	link.ServeClaims(ctx, conn, func(ctx context.Context, proof []byte) link.HistoryClaim {
-		s.fenceIfSuperseded(ctx, proof)
-		claim, _ := s.buildClaim() // The other end repeats the exchange.
+		s.fenceIfSuperseded(ctx, link.HistoryClaim{Proof: proof})
+		claim, isServing := s.buildServingClaim(ctx)
+		if !isServing {
+			claim, _ = s.buildClaim() // The other end repeats the exchange.
+		}
 		return claim
 	})
 }
 
-// fenceIfSuperseded commits the fence of the local realm if proof shows that a promotion has ended its history.
-func (s *Shipper) fenceIfSuperseded(ctx context.Context, proof []byte) {
+// fenceIfSuperseded commits the fence of the local realm if claim ends its history. Only the answer from an address of the other data centre may have IsServing.
+func (s *Shipper) fenceIfSuperseded(ctx context.Context, claim link.HistoryClaim) {
 	if known, _ := s.store.View().Supersession(); len(known.Successor) > 0 {
 		return
 	}
-	successor := s.verifyProof(s.config.Realm, proof).Lineage
-	isSuperseded := func() bool {
+	successor := s.verifyProof(s.config.Realm, claim.Proof).Lineage
+	isOverridden := func() bool {
 		own, err := s.store.Lineage(s.config.Realm)
-		return err == nil && successor.Supersedes(own.HistoryID())
+		return err == nil && successor.Overrides(own.ComputeRank())
+	}
+	isOutranked := func() bool {
+		own, isServing := s.buildServingClaim(ctx)
+		return isServing && claim.Rank.Compare(own.Rank) > 0
 	}
 	// A node that lags may have an earlier history than its realm.
-	if !isSuperseded() || s.awaitCommittedEvents(ctx) != nil || !isSuperseded() || s.store.CommitSupersession(ctx, successor) != nil {
+	isSuperseded := isOverridden() && s.awaitCommittedEvents(ctx) == nil && isOverridden() || claim.IsServing && len(successor) > 0 && isOutranked()
+	if !isSuperseded || s.store.CommitSupersession(ctx, successor) != nil {
 		return
 	}
-	slog.Warn("this data centre is fenced, because its standby has been promoted", "history", successor.HistoryID())
+	slog.Warn("this data centre is fenced, because the other one serves its realm", "history", successor.HistoryID())
 	if lost, isLost := s.store.View().FindSupersededRange(); isLost {
 		slog.Error("the new history lacks acknowledged events", "first_position", lost.First, "last_position", lost.Last)
 	}
@@ -164,7 +201,7 @@ func (s *Shipper) probeStandby(ctx context.Context) {
 			s.tasks.Go(func() {
 				own, _ := s.buildClaim() // The answer is of use without a proof too.
 				if claim, err := link.ExchangeClaims(ctx, s.config.Links, address, s.config.Realm, own.Proof); err == nil {
-					s.fenceIfSuperseded(ctx, claim.Proof)
+					s.fenceIfSuperseded(ctx, claim)
 				}
 			})
 		}
@@ -173,7 +210,7 @@ func (s *Shipper) probeStandby(ctx context.Context) {
 }
 
 // CheckNotServedElsewhere returns api.CodeFailedPrecondition if the other data centre answers that it serves the local realm.
-// A second realm of that name would be fenced by nothing, and sites would link to either one.
+// A second realm of that name would acknowledge appends until it is fenced.
 func (s *Shipper) CheckNotServedElsewhere(ctx context.Context) error {
 	if !s.policy.HasStandby() {
 		return nil

@@ -61,6 +61,31 @@ func TestSiteFencesHeadquartersOnlyWithTheProofOfItsSuccessor(t *testing.T) {
 	refusal := make(chan error, 1)
 	hq.store.Append(makeAppend("hq/late", 1, 1), func(_ []api.AppendResult, err error) { refusal <- err })
 	require.ErrorContains(t, <-refusal, "fenced")
+	_, err = hq.store.ReadEvents(t.Context(), api.ReadEventsRequest{})
+	require.ErrorContains(t, err, "fenced")
+	_, err = hq.store.ReadEvents(t.Context(), api.ReadEventsRequest{Stale: true})
+	require.NoError(t, err)
 	require.ErrorContains(t, hq.links.admitRealm("site"), "fenced")
 	waitUntil(t, func() bool { return len(hq.links.list()) == 0 })
+}
+
+func TestSecondHeadquartersIsFencedByTheFirst(t *testing.T) {
+	startHeadquarters := func(otherAddress string) *testRealm {
+		notary, err := auth.Open(auth.Config{Local: transport.Identity{Realm: "hq", Node: "hq-1"}})
+		require.NoError(t, err)
+		return startRealm(t, Config{Realm: "hq", Notary: notary, Failover: plan.Failover{Primary: "hq", Standby: "standby", Addresses: []string{otherAddress}}}, nil)
+	}
+	first := startHeadquarters(startRealm(t, Config{Realm: "standby"}, nil).linkAddress)
+	second := startHeadquarters(first.linkAddress)
+	waitUntil(t, second.store.IsSuperseded)
+
+	var claim link.HistoryClaim
+	waitUntil(t, func() (isServing bool) {
+		claim, isServing = first.buildServingClaim(t.Context())
+		return isServing
+	})
+	// The same claim of a later init.
+	claim.Rank.First, claim.Rank.Latest, claim.Rank.FoundedAt = claim.Rank.First+1, claim.Rank.Latest+1, claim.Rank.FoundedAt.Add(time.Second)
+	first.fenceIfSuperseded(t.Context(), claim)
+	first.appendRandom(1, 1)
 }

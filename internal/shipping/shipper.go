@@ -151,6 +151,9 @@ func (s *Shipper) Run(parent context.Context) error {
 	if s.policy.HasStandby() {
 		s.tasks.Go(func() { s.probeStandby(ctx) })
 	}
+	if s.policy.IsStandby() {
+		s.tasks.Go(func() { s.followRetirements(ctx) })
+	}
 	if s.config.Health != nil {
 		s.tasks.Go(func() { s.health.run(ctx) })
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/kolvana/realmlog/internal/base/bincodec"
 	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/shipping/link"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
 	"github.com/kolvana/realmlog/internal/shipping/replica"
@@ -19,11 +20,11 @@ import (
 )
 
 // The two data centres each have one call over their link. A standby's returns a plan.Advertisement, and first
-// fences the primary unless the request is empty. A primary's names an origin, and returns the standby's watermark.
+// fences the primary unless the request is empty or a query. A primary's names an origin, and returns the standby's watermark.
 
 const (
 	failoverCallTimeout     = 10 * time.Second
-	maxFailoverMessageBytes = 1 << 20
+	maxFailoverRequestBytes = 1 << 20
 	handoverPollInterval    = 10 * time.Millisecond
 )
 
@@ -44,11 +45,13 @@ func (s *Shipper) callOtherDataCentre(ctx context.Context, request []byte, isRel
 		return nil, fmt.Errorf("realm %q has no link to realm %q", s.config.Realm, s.findOtherRealm())
 	}
 	if connected.Node != s.config.Node {
-		response, err = s.peers.callPeer(ctx, connected.Node, kindFailover, request, maxFailoverMessageBytes)
-	} else if carried := s.links.findLink(connected.LinkID); carried != nil {
-		response, err = carried.CallFailover(ctx, request)
-	} else {
+		response, err = s.peers.callPeer(ctx, connected.Node, kindFailover, request, link.MaxFailoverResponseBytes)
+	} else if carried := s.links.findLink(connected.LinkID); carried == nil {
 		err = fmt.Errorf("the link to realm %q has closed", connected.Realm)
+	} else if isQuery(request) && carried.Format < format.V4 {
+		err = errNoQueries
+	} else {
+		response, err = carried.CallFailover(ctx, request)
 	}
 	if err != nil {
 		return nil, err
@@ -57,7 +60,7 @@ func (s *Shipper) callOtherDataCentre(ctx context.Context, request []byte, isRel
 }
 
 func (s *Shipper) relayFailoverCall(ctx context.Context, stream *mux.Stream) {
-	peercall.AnswerCall(stream, maxFailoverMessageBytes, func(request []byte) ([]byte, error) { return s.callOtherDataCentre(ctx, request, true) })
+	peercall.AnswerCall(stream, maxFailoverRequestBytes, func(request []byte) ([]byte, error) { return s.callOtherDataCentre(ctx, request, true) })
 }
 
 // ServeFailover implements link.FailoverHandler.
@@ -65,9 +68,12 @@ func (h *linkHandler) ServeFailover(ctx context.Context, carried *link.Link, str
 	if carried.ID.Realm != h.findOtherRealm() {
 		return
 	}
-	peercall.AnswerCall(stream, maxFailoverMessageBytes, func(request []byte) ([]byte, error) {
+	peercall.AnswerCall(stream, maxFailoverRequestBytes, func(request []byte) ([]byte, error) {
 		if h.policy.IsStandby() {
 			return event.AppendMark(nil, replica.ReadOrigin(h.store, string(request)).Watermark), nil
+		}
+		if isQuery(request) {
+			return h.answerQuery(ctx, request)
 		}
 		if len(request) == 0 {
 			_ = h.awaitCommittedEvents(ctx) // An outdated answer only leaves more for the handover.

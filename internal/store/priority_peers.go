@@ -91,17 +91,33 @@ func (s *Store) callPriorityPeers(peers []api.Member, request *prioritypb.PeerRe
 	return response, proto.Unmarshal(encoded, response)
 }
 
-// StorePriorityBatch returns once priorityCopyCount nodes have synced batch.
-func (s *Store) StorePriorityBatch(batch *priority.Batch) error {
+// StorePriorityBatch returns once priorityCopyCount nodes have synced batches.
+func (s *Store) StorePriorityBatch(batches ...*priority.Batch) error {
+	var page [][]byte
+	byteCount := 0
+	for index, batch := range batches {
+		s.priority.cache.Add(batch)
+		page, byteCount = append(page, batch.Encoded), byteCount+len(batch.Encoded)
+		if byteCount >= priorityPageBytes || index == len(batches)-1 {
+			if err := s.syncPriorityPage(page); err != nil {
+				return err
+			}
+			page, byteCount = nil, 0
+		}
+	}
+	return nil
+}
+
+// syncPriorityPage requires the batches of page in the local cache.
+func (s *Store) syncPriorityPage(page [][]byte) error {
 	voters := slices.DeleteFunc(slices.Clone(s.consensus.Status().Members), func(member api.Member) bool { return member.Learner })
 	missingCount := min(priorityCopyCount, len(voters)/2+1)
-	s.priority.cache.Add(batch)
 	localErr := s.priority.cache.Sync()
 	if localErr == nil {
 		missingCount--
 	}
 	for peers := s.listPeers(); missingCount > 0; missingCount-- {
-		response, err := s.callPriorityPeers(peers, &prioritypb.PeerRequest{Batches: [][]byte{batch.Encoded}})
+		response, err := s.callPriorityPeers(peers, &prioritypb.PeerRequest{Batches: page})
 		if err != nil {
 			return errors.Join(localErr, err)
 		}

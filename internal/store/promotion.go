@@ -61,6 +61,10 @@ type Primary interface {
 	FetchOutputs(ctx context.Context) (fetchedCount int, _ error)
 	// RequestHandover ends the history of the primary, and returns its final position once the standby has all its events.
 	RequestHandover(ctx context.Context) (api.Position, error)
+	// FetchHandover returns DescribeHandover of the primary, or nil if either realm has a format version before 4.
+	FetchHandover(ctx context.Context) (*machine.Handover, error)
+	// FetchPriorityBatches returns ReadPriorityBatches of the primary.
+	FetchPriorityBatches(ctx context.Context, key string) ([][]byte, error)
 }
 
 // Promote is api.Maintenance.Promote. After a successful commit the store ends with ErrRoleChanged.
@@ -74,83 +78,44 @@ func (s *Store) Promote(ctx context.Context, request api.PromoteRequest, primary
 	case s.config.Realm != roles.Standby:
 		return api.Promotion{}, api.Errorf(api.CodeFailedPrecondition, "realm %q is not a standby: the configuration of node %s has no failover", s.config.Realm, s.config.Node)
 	}
+	change := machine.RoleChange{Realm: roles.Primary}
+	isPlanned := !request.Force && primary.IsPrimaryLinked()
+	if isPlanned && request.DryRun {
+		change.Handover, _ = primary.FetchHandover(ctx) // Without it the plan lists fewer omitted logs.
+	}
 	// A refusal must precede the handover, which stops the primary.
-	planned, err := s.planPromotion(ctx, request.Force)
-	planned.IsLossless = !request.Force && primary.IsPrimaryLinked()
-	if err == nil && request.Planned && !planned.IsLossless {
-		err = api.Errorf(api.CodeFailedPrecondition, "a planned switch needs a working link to realm %q", roles.Primary)
+	planned, err := s.planPromotion(ctx, &change, request.Force)
+	planned.IsLossless = isPlanned
+	if err == nil && request.Planned && !isPlanned {
+		err = api.Errorf(api.CodeFailedPrecondition, "a planned switch needs a working link to realm %q; --force accepts the loss of its latest events and outputs", roles.Primary)
 	}
 	if err != nil || request.DryRun {
 		return planned, err
 	}
-	change := machine.RoleChange{Realm: roles.Primary, IncarnationID: machine.NewPromotionID(uuid.NewString())}
-	if planned.IsLossless {
-		change.FinalPosition, err = awaitHandover(ctx, primary, roles.Primary)
-		if err != nil && (request.Planned || primary.IsPrimaryLinked() || ctx.Err() != nil) {
-			return api.Promotion{}, api.Errorf(api.CodeFailedPrecondition, "nothing is promoted, and --force would accept the loss of the latest events and outputs; %v", err)
+	if isPlanned {
+		slog.Info("beginning a planned switch", "realm", roles.Primary)
+		if err := s.awaitHandover(ctx, primary, &change); err != nil {
+			return api.Promotion{}, newHandoverError(err)
 		}
-		if planned, err = s.planPromotion(ctx, request.Force); err != nil {
+		if planned, err = s.planPromotion(ctx, &change, request.Force); err != nil {
 			return api.Promotion{}, err
 		}
+		if planned.ParentPosition != change.FinalPosition {
+			return api.Promotion{}, newHandoverError(fmt.Errorf("realm %q is fenced at position %d, but its mirror ends at %d", roles.Primary, change.FinalPosition, planned.ParentPosition))
+		}
 	}
-	planned.ID, planned.IsLossless = change.IncarnationID, change.FinalPosition == planned.ParentPosition
+	planned.ID, planned.IsLossless = change.IncarnationID, isPlanned
 	slog.Warn("promoting the standby", "incarnation", planned.ID, "parent_position", planned.ParentPosition, "is_lossless", planned.IsLossless)
 	return planned, s.commit(ctx, s.machine.View().EncodeRoleChange(change))
 }
 
-// awaitHandover succeeds once the standby has every event and every current output of primary, which serves realm. It fences primary only
-// after a catch-up, so that appends do not pause for the standby's backlog. With an error, finalPosition is 0 unless only outputs are missing.
-func awaitHandover(ctx context.Context, primary Primary, realm string) (finalPosition api.Position, _ error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go func() {
-		for primary.IsPrimaryLinked() && ctx.Err() == nil {
-			_ = notify.Sleep(ctx, handoverPollInterval)
-		}
-		cancel()
-	}()
-	var fetchedCount int
-	// The time of a transfer depends on the size of the outputs, so handoverTimeout does not interrupt it.
-	fetchOutputs := func(context.Context) (err error) {
-		fetchedCount, err = primary.FetchOutputs(ctx)
-		return err
-	}
-	for range maxCatchUpRounds {
-		if err := completeSteps(ctx, primary.AwaitCatchUp, fetchOutputs); err != nil {
-			return 0, fmt.Errorf("the standby has not caught up, so this request has not fenced realm %q: %w", realm, err)
-		}
-		if fetchedCount == 0 {
-			break
-		}
-	}
-	requestHandover := func(ctx context.Context) (err error) {
-		finalPosition, err = primary.RequestHandover(ctx)
-		return err
-	}
-	if err := completeSteps(ctx, requestHandover, fetchOutputs); err != nil {
-		return finalPosition, fmt.Errorf("realm %q may refuse appends until the request is repeated: %w", realm, err)
-	}
-	return finalPosition, nil
+func newHandoverError(cause error) error {
+	return api.Errorf(api.CodeFailedPrecondition, "nothing is promoted, and --force would accept the loss of the latest events and outputs; %v", cause)
 }
 
-// completeSteps repeats each of steps in turn until it succeeds. It fails once one has not succeeded within handoverTimeout.
-func completeSteps(ctx context.Context, steps ...func(context.Context) error) error {
-	for _, step := range steps {
-		stepContext, cancel := context.WithTimeout(ctx, handoverTimeout)
-		err := step(stepContext)
-		for err != nil && notify.Sleep(stepContext, handoverPollInterval) == nil {
-			err = step(stepContext)
-		}
-		cancel()
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (s *Store) planPromotion(ctx context.Context, isForced bool) (planned api.Promotion, err error) {
-	realm := s.config.Roles.Primary
+// planPromotion sets the IncarnationID of change.
+func (s *Store) planPromotion(ctx context.Context, change *machine.RoleChange, isForced bool) (planned api.Promotion, err error) {
+	realm := change.Realm
 	err = s.readOnce(ctx, false, func(view *machine.View) error {
 		if err := view.CheckPromotion(realm, isForced); err != nil {
 			return err
@@ -158,6 +123,16 @@ func (s *Store) planPromotion(ctx context.Context, isForced bool) (planned api.P
 		source, omitted := view.DescribePromotion(realm)
 		plan, err := restoreplan.PlanRestore(restoreplan.Request{Named: source, AcceptsLoss: func(string) bool { return false }})
 		if err != nil {
+			return err
+		}
+		if change.Handover != nil {
+			missing, err := view.ListMissingArchives(*change.Handover)
+			if err != nil {
+				return err
+			}
+			omitted = append(omitted, missing...)
+		}
+		if change.IncarnationID, err = view.PlanPromotionID(realm, uuid.NewString()); err != nil {
 			return err
 		}
 		planned = api.Promotion{Realm: realm, ParentPosition: source.Own.End.Position, Logs: plan.Logs, Omitted: omitted}
@@ -169,7 +144,7 @@ func (s *Store) planPromotion(ctx context.Context, isForced bool) (planned api.P
 
 // describeCompletedPromotion makes a repeated request succeed.
 func (s *Store) describeCompletedPromotion(ctx context.Context) (completed api.Promotion, err error) {
-	err = s.readOnce(ctx, false, func(view *machine.View) (err error) {
+	err = s.readOnce(AllowFencedReads(ctx), false, func(view *machine.View) (err error) {
 		if !view.HasChangedRole() || view.CheckNotSuperseded() != nil {
 			return api.Errorf(api.CodeFailedPrecondition, "node %s belongs to realm %q; send the request to a node of its standby, realm %q", s.config.Node, s.config.Realm, s.config.Roles.Standby)
 		}

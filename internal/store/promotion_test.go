@@ -13,12 +13,14 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/notify"
+	"github.com/kolvana/realmlog/internal/store/machine"
 )
 
 const testFinalPosition api.Position = 7
 
 // scriptedPrimary records the calls of a handover.
 type scriptedPrimary struct {
+	Primary
 	isUnlinked   atomic.Bool
 	calls        []string
 	fetchOutputs func(ctx context.Context, callIndex int) (int, error)
@@ -43,9 +45,13 @@ func (p *scriptedPrimary) RequestHandover(context.Context) (api.Position, error)
 	return testFinalPosition, nil
 }
 
+// FetchHandover answers as a primary before format version 4 does.
+func (p *scriptedPrimary) FetchHandover(context.Context) (*machine.Handover, error) { return nil, nil }
+
 func runHandover(t *testing.T, primary *scriptedPrimary) (finalPosition api.Position, err error) {
-	synctest.Test(t, func(t *testing.T) { finalPosition, err = awaitHandover(t.Context(), primary, "hq") })
-	return finalPosition, err
+	change := machine.RoleChange{Realm: "hq"}
+	synctest.Test(t, func(t *testing.T) { err = new(Store).awaitHandover(t.Context(), primary, &change) })
+	return change.FinalPosition, err
 }
 
 func TestHandoverFetchesOutputsBeforeAndAfterTheFence(t *testing.T) {

@@ -229,7 +229,7 @@ func (s *Store) convertError(ctx context.Context, err error) error {
 // is why reads of a mirror never move backwards between nodes.
 func (s *Store) admitRead(ctx context.Context, isStale bool) error {
 	if !isStale {
-		return s.consensus.ReadBarrier(ctx)
+		return s.awaitLinearizableView(ctx)
 	}
 	if s.consensus.Status().Damaged {
 		return s.newNoDataError()

@@ -19,8 +19,7 @@ import (
 	"github.com/kolvana/realmlog/internal/store/recoverypb"
 )
 
-// recoveryIDPrefix starts the ID of the incarnation of a recovery.
-const recoveryIDPrefix = "recovery-"
+const recoveryIDPrefix = machine.RecoveryIDPrefix
 
 // Recover implements api.Maintenance.
 func (s *Store) Recover(ctx context.Context, request api.RecoverRequest) (api.Recovery, error) {

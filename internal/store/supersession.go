@@ -22,3 +22,21 @@ func (s *Store) IsSuperseded() bool {
 	_, isSuperseded := s.machine.View().Supersession()
 	return isSuperseded
 }
+
+type fencedReadsKey struct{}
+
+// AllowFencedReads returns a context whose reads may return the final state of a fenced realm, although its successor may have later events.
+func AllowFencedReads(ctx context.Context) context.Context {
+	return context.WithValue(ctx, fencedReadsKey{}, true)
+}
+
+// awaitLinearizableView returns nil once the current view has every append that was acknowledged before the call.
+func (s *Store) awaitLinearizableView(ctx context.Context) error {
+	if err := s.consensus.ReadBarrier(ctx); err != nil {
+		return err
+	}
+	if err := s.machine.View().CheckNotSuperseded(); err != nil && ctx.Value(fencedReadsKey{}) == nil {
+		return err
+	}
+	return nil
+}

@@ -12,7 +12,8 @@ import (
 // authorizeWorkerEvents limits the worker role to the worker names that are bound to no other user. It modifies appends.
 func (b backend) authorizeWorkerEvents(ctx context.Context, principal *auth.Principal, appends []api.StreamAppend) error {
 	reader := model.Reader(func(request api.ReadStreamRequest) (api.StreamPage, error) {
-		request.Stale = false
+		// The reader passes only versions that it has read in this call.
+		request.Stale, request.History = false, api.CurrentHistory
 		return b.inner.ReadStream(ctx, request)
 	})
 	for index, part := range appends {

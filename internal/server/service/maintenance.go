@@ -31,7 +31,7 @@ func (m maintenance) Backup(ctx context.Context, request api.BackupRequest, outp
 		return api.Errorf(api.CodeOverloaded, "this node is already sending %d backups; end those whose clients no longer read, or use another node", MaxConcurrentBackups)
 	}
 	defer m.backupSlots.Release(1)
-	return m.Store.Backup(ctx, request, output)
+	return m.Store.Backup(store.AllowFencedReads(ctx), request, output)
 }
 
 func (m maintenance) Restore(ctx context.Context, request api.RestoreRequest, input io.Reader) (api.Incarnation, error) {

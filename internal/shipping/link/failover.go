@@ -5,6 +5,7 @@ import (
 	"io"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/log/history"
 	"github.com/kolvana/realmlog/internal/transport"
 	"github.com/kolvana/realmlog/internal/transport/mux"
 )
@@ -14,7 +15,14 @@ type HistoryClaim struct {
 	History api.HistoryID `json:"history,omitempty"`
 	// Proof is the signed lineage of a realm that has been promoted.
 	Proof []byte `json:"promotion,omitempty"`
+	// Rank is zero at a node of a release before format version 4.
+	Rank history.Rank `json:"rank,omitzero"`
+	// IsServing, in the result of ExchangeClaims, means that the realm has a leader and is not fenced. Proof is then set even without a promotion.
+	IsServing bool `json:"is_serving,omitempty"`
 }
+
+// MaxFailoverResponseBytes exceeds the priority events of one origin.
+const MaxFailoverResponseBytes = 64 << 20
 
 // FailoverHandler is the part of a Handler that answers CallFailover.
 type FailoverHandler interface {
@@ -26,7 +34,7 @@ func (l *Link) CallFailover(ctx context.Context, request []byte) ([]byte, error)
 	if err := l.checkOpen(); err != nil {
 		return nil, err
 	}
-	return l.control.Call(ctx, kindFailover, request, maxAdvertisementBytes)
+	return l.control.Call(ctx, kindFailover, request, MaxFailoverResponseBytes)
 }
 
 func (l *Link) newFailoverServer(handler Handler) mux.Handler {

@@ -21,5 +21,14 @@ func ShouldFollowFork(state *machine.View, policy *plan.Policy, origin string) b
 		return false
 	}
 	mirrored, err := state.Lineage(origin)
-	return err == nil && stored.ForkLineage.Supersedes(mirrored.HistoryID())
+	if err != nil {
+		return false
+	}
+	rank := mirrored.ComputeRank()
+	if stored.ForkLineage.Overrides(rank) {
+		return true
+	}
+	// The promoted standby has missed a restore. A relay's copy could predate that restore, as does a history that this realm has left.
+	wasLeft, err := state.IsArchivedHistory(origin, stored.ForkLineage)
+	return err == nil && !wasLeft && policy.FindUplink(origin) != nil && stored.ForkLineage.ComputeRank().ComparePromotions(rank) > 0
 }

@@ -71,6 +71,9 @@ func (m *Machine) Apply(entries []core.Entry) error {
 	if m.nextRole != nil {
 		return m.leaveRole()
 	}
+	if m.minRoleEpoch > 0 {
+		return m.abandonIfAccepted(entries, errRoleUnknown)
+	}
 	if m.needsInstall {
 		return fmt.Errorf("realm %s: entries cannot be applied after an incomplete snapshot has replaced applied events", m.realm)
 	}
@@ -90,11 +93,8 @@ func (m *Machine) Apply(entries []core.Entry) error {
 	}
 	for {
 		count, err := m.applyBatch(entries)
-		if err != nil && m.acceptedFloor.Load() > uint64(m.View().Floor().Position) {
-			return abandonEntries(entries)
-		}
 		if err != nil {
-			return err
+			return m.abandonIfAccepted(entries, err)
 		}
 		if m.nextRole != nil {
 			failProposals(entries[count:])
@@ -273,8 +273,8 @@ func (b *batch) evaluateCommand(command []byte, result *outcome) error {
 		b.applyPromotion(reader.Text(), reader.Uvarint(), readPromotion(reader))
 	case commandSupersession:
 		b.applySupersession(reader.Text(), ReadLineage(reader))
-	case commandRoleChange:
-		result.refusal = b.evaluateRoleChange(reader)
+	case commandRoleChange, commandHandover:
+		result.refusal = b.evaluateRoleChange(command[0], reader)
 	case commandMirrorSkip:
 		b.applyMirrorSkip(reader)
 	case commandFloor:

@@ -38,6 +38,7 @@ const (
 	commandPromotion
 	commandSupersession
 	commandRoleChange
+	commandHandover
 )
 
 func isAppendCommand(command []byte) bool {

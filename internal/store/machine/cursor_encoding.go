@@ -74,7 +74,11 @@ func (v *View) loadMergedCursors() (*cursorEncoding, error) {
 	if cached := cache.mergedCursors.Load(); cached != nil && slices.Equal(cached.abandoned, ranges) {
 		return cached, nil
 	}
-	encoding, order := &cursorEncoding{ranges: []cursorRanges{cache.merged}}, v.newOrder()
+	merged, err := v.shiftStandbyCursors(cache.merged)
+	if err != nil {
+		return nil, err
+	}
+	encoding, order := &cursorEncoding{ranges: []cursorRanges{merged}}, v.newOrder()
 	for _, abandoned := range ranges {
 		firstIndex, err := v.findMergedIndex(order, abandoned.Archive, abandoned.First)
 		if err != nil {

@@ -163,11 +163,14 @@ func (m *Machine) useCheckpoint(root checkpoint.Root) *checkpoint.Checkpoint {
 }
 
 // NeedsCheckpoint implements core.Deleter.
-func (m *Machine) NeedsCheckpoint() bool { return m.hasNewFloor.Load() }
+func (m *Machine) NeedsCheckpoint() bool { return m.hasNewFloor.Load() || m.hasNewRole.Load() }
 
 // AcceptSnapshot implements core.Deleter.
 func (m *Machine) AcceptSnapshot(encoded []byte) bool {
 	manifest, err := DecodeManifest(encoded)
+	if err == nil && m.acceptLaterRole(manifest) {
+		return true
+	}
 	floor := uint64(manifest.Floor().Position)
 	if err != nil || floor <= max(uint64(m.View().Floor().Position), m.installedFloor.Load()) {
 		return false
@@ -176,7 +179,11 @@ func (m *Machine) AcceptSnapshot(encoded []byte) bool {
 	return true
 }
 
-func abandonEntries(entries []core.Entry) error {
+// abandonIfAccepted returns err, the failure to apply entries, unless AcceptSnapshot has replaced them.
+func (m *Machine) abandonIfAccepted(entries []core.Entry, err error) error {
+	if !m.hasAcceptedRole.Load() && m.acceptedFloor.Load() <= uint64(m.View().Floor().Position) {
+		return err
+	}
 	failProposals(entries)
 	return core.ErrSuperseded
 }

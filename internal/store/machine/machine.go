@@ -115,6 +115,13 @@ type Machine struct {
 	entered, nextRole *Manifest
 	// uninstalled is the state after a role change until the logs have reached it. The View is empty meanwhile.
 	uninstalled *Manifest
+	// minRoleEpoch is the result of findMinRoleEpoch.
+	minRoleEpoch uint64
+	// hasNewRole is true from the completion of a role change until the next Checkpoint.
+	hasNewRole atomic.Bool
+	// hasAcceptedRole is true from acceptLaterRole until the next Install. That calls cancelRoleFetch, which ends CompleteRoleChange.
+	hasAcceptedRole atomic.Bool
+	cancelRoleFetch atomic.Pointer[context.CancelFunc]
 
 	// installedFloor is that of the last call of Install, and acceptedFloor the one that AcceptSnapshot has accepted since.
 	acceptedFloor, installedFloor atomic.Uint64
@@ -147,6 +154,10 @@ func Open(config Config) (*Machine, error) {
 	if err != nil {
 		return nil, err
 	}
+	minRoleEpoch, err := findMinRoleEpoch(&config, entered)
+	if err != nil {
+		return nil, err
+	}
 	locator := new(ownLocator)
 	own, err := indexedlog.Open(config.FS, filepath.Join(config.Directory, OwnDirectory), indexedlog.Options{
 		Resources: config.Resources, IndexIDs: true, Locator: locator, SplitSerial: config.RetentionPolicy.SplitSerial,
@@ -161,7 +172,7 @@ func Open(config Config) (*Machine, error) {
 		return nil, errors.Join(fmt.Errorf("open the merge log: %w", err), own.Close())
 	}
 	m := &Machine{
-		config: config, realm: config.Realm, own: own, merge: merge, entered: entered,
+		config: config, realm: config.Realm, own: own, merge: merge, entered: entered, minRoleEpoch: minRoleEpoch,
 		batch:   batch{realm: config.Realm, own: own, policy: config.RetentionPolicy},
 		mirrors: map[mirrorKey]*mirror{}, declaredOrigins: map[string]bool{},
 	}

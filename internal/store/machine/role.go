@@ -12,6 +12,7 @@ import (
 	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/consensus/core"
 	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/store/restoreplan"
 )
 
@@ -93,12 +94,22 @@ type RoleChange struct {
 	IsDemotion bool
 	// FinalPosition, unless it is 0, is where Realm has ended its history for a planned switch.
 	FinalPosition api.Position
+	// Handover, unless it is nil, is the final state of Realm in a planned switch. Its priority marks must be those of the standby's copies.
+	Handover *Handover
 }
 
 // EncodeRoleChange returns the command for change. It has no effect after another role change since v.
 func (v *View) EncodeRoleChange(change RoleChange) []byte {
-	command := bincodec.AppendBytes(binary.AppendUvarint([]byte{commandRoleChange}, v.state.role.epoch), change.Realm)
-	return historyStart{id: change.IncarnationID, losslessEnd: change.FinalPosition}.append(bincodec.AppendBool(command, change.IsDemotion))
+	kind := commandRoleChange
+	if change.Handover != nil {
+		kind = commandHandover
+	}
+	command := bincodec.AppendBytes(binary.AppendUvarint([]byte{kind}, v.state.role.epoch), change.Realm)
+	command = historyStart{id: change.IncarnationID, losslessEnd: change.FinalPosition}.append(bincodec.AppendBool(command, change.IsDemotion))
+	if change.Handover != nil {
+		command = change.Handover.Append(command)
+	}
+	return command
 }
 
 // HasChangedRole reports whether the nodes have served another realm before.
@@ -116,9 +127,11 @@ func (v *View) CheckPromotion(realm string, isForced bool) (err error) {
 	if err != nil {
 		return err
 	}
-	if !isForced && history.Promotion.Lineage.Supersedes(lineage.HistoryID()) {
+	successor := history.Promotion.Lineage
+	hasOnlyFencedHistory := v.state.role.isDemoted && history.Number == 0 && len(successor) > 0 && !lineage.Contains(successor.HistoryID())
+	if !isForced && (hasOnlyFencedHistory || successor.Overrides(lineage.ComputeRank())) {
 		return api.Errorf(api.CodeFailedPrecondition, "this standby has yet to receive the history that the last promotion of realm %q has started; "+
-			"with --force that whole history is lost, and each site needs `realmlog fork resolve`", realm)
+			"with --force that whole history is lost", realm)
 	}
 	if v.state.hasDeletedMirrors() {
 		return newDeletedMirrorsError(v.machine.realm)
@@ -168,11 +181,15 @@ type pendingRoleChange struct {
 	realm      string
 	isDemotion bool
 	start      historyStart
+	handover   *Handover
 }
 
-func (b *batch) evaluateRoleChange(reader *bincodec.Reader) (refusal error) {
+func (b *batch) evaluateRoleChange(kind byte, reader *bincodec.Reader) (refusal error) {
 	epoch := reader.Uvarint()
 	change := pendingRoleChange{realm: readRealm(reader), isDemotion: reader.Bool(), start: readHistoryStart(reader)}
+	if kind == commandHandover {
+		change.handover = new(ReadHandover(reader))
+	}
 	if epoch != b.state.role.epoch || change.realm == b.realm || reader.Err() != nil {
 		return api.Errorf(api.CodeUnavailable, "another request has changed the role of these nodes; repeat the request")
 	}
@@ -182,6 +199,11 @@ func (b *batch) evaluateRoleChange(reader *bincodec.Reader) (refusal error) {
 		}
 		if b.state.hasDeletedMirrors() {
 			return newDeletedMirrorsError(b.realm)
+		}
+	}
+	if change.handover != nil {
+		if err := b.state.checkHandover(change.handover); err != nil {
+			return err
 		}
 	}
 	b.roleChange = &change
@@ -204,9 +226,17 @@ func (s *state) buildRoleManifest(realm string, ownMark event.Mark, change *pend
 		next.state.role.sourceLog = source.LogName()
 	}
 	for _, history := range s.histories {
+		if change.isDemotion && s.format >= format.V4 && history.CanResume() && !history.IsArchive() {
+			// A standby follows each fork that it has, but only an operator of the new primary may resolve this one.
+			history = new(*history)
+			history.Fork, history.ForkLineage = "", nil
+		}
 		if history.Realm != change.realm {
 			next.state.histories = append(next.state.histories, history)
 		}
+	}
+	if change.handover != nil {
+		next.state.adoptHandover(change.handover)
 	}
 	if change.isDemotion {
 		kept := &History{Origin: Origin{Realm: realm, Watermark: ownMark}, Name: realm}

@@ -20,7 +20,7 @@ func (v *View) inheritArchive(ctx context.Context, sources []archive.Source) (ag
 	}
 	for _, ancestor := range ancestors {
 		point, err := v.machine.config.Archive.LoadPoint(ctx, v.machine.realm, ancestor.History)
-		if errors.Is(err, bincodec.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) || err == nil && point.State == nil {
+		if errors.Is(err, bincodec.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) || err == nil && len(point.State) == 0 {
 			continue
 		}
 		manifest, decodeErr := DecodeManifest(point.State)

@@ -104,7 +104,7 @@ func (r *roleMove) rename(source, target string) {
 	}
 }
 
-// setAside adds a numbered suffix if the target exists, because a node that has lost roleFile repeats its role changes.
+// setAside adds a numbered suffix if the target exists, as after a role change that a node without its roleFile has repeated.
 func (r *roleMove) setAside(path string) {
 	target := filepath.Join(r.replaced, path)
 	for number := 1; r.exists(target); number++ {

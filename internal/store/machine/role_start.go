@@ -8,6 +8,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/consensus/core"
+	"github.com/kolvana/realmlog/internal/log/history"
 	"github.com/kolvana/realmlog/internal/store/mergelog"
 )
 
@@ -16,12 +17,14 @@ import (
 
 // selectManifest returns the state that stands for manifest in this Machine's role. For a later role it returns ErrRoleChanged.
 func (m *Machine) selectManifest(manifest Manifest) (_ Manifest, isReplaced bool, _ error) {
-	var entered roleState
-	if m.entered != nil {
-		entered = m.entered.state.role
-	}
+	entered := m.readEnteredRole()
 	switch {
+	case manifest.state.role.epoch < m.minRoleEpoch:
+		return Manifest{}, false, errRoleUnknown
 	case manifest.state.role.epoch > entered.epoch:
+		if err := m.repairRoleFile(manifest); err != nil {
+			return Manifest{}, false, err
+		}
 		m.nextRole = &manifest
 		return Manifest{}, false, m.leaveRole()
 	case manifest.state.role.precedes(entered):
@@ -30,12 +33,28 @@ func (m *Machine) selectManifest(manifest Manifest) (_ Manifest, isReplaced bool
 	return manifest, false, nil
 }
 
+func (m *Machine) readEnteredRole() roleState {
+	if m.entered == nil {
+		return roleState{}
+	}
+	return m.entered.state.role
+}
+
 // CompleteRoleChange must precede Apply with the same entries. It fetches what the node lacks of the log that has become its own.
 func (m *Machine) CompleteRoleChange(ctx context.Context, entries []core.Entry) error {
 	if m.uninstalled == nil || len(entries) == 0 || entries[len(entries)-1].Index < m.uninstalled.state.role.appliedIndex {
 		return nil
 	}
-	return m.Install(ctx, m.uninstalled.Encode())
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	m.cancelRoleFetch.Store(&cancel)
+	if m.hasAcceptedRole.Load() {
+		cancel()
+	}
+	if err := m.installManifest(ctx, m.uninstalled.Encode()); err != nil {
+		return m.abandonIfAccepted(entries, err)
+	}
+	return nil
 }
 
 // skipCoveredEntries returns the entries whose effect the state lacks.
@@ -72,8 +91,8 @@ func (m *Machine) startHistory(manifest Manifest) (state, error) {
 	last := &events[len(events)-1]
 	next.ownEnd, next.commitTime, next.role.start = last.Position, last.Time, historyStart{}
 	var runs []mergelog.Run
-	for index, history := range next.histories {
-		if count := history.Watermark.Position - history.Base.Position; count > 0 {
+	for index, mirrored := range next.histories {
+		if count := mirrored.Watermark.Position - mirrored.Base.Position; count > 0 {
 			runs = append(runs, mergelog.Run{Source: firstMirrorIndex + mergelog.Source(index), Count: uint64(count)})
 		}
 	}
@@ -168,4 +187,18 @@ func (v *View) ListAncestors() (api.Ancestors, error) {
 	}
 	cache.ancestors.Store(&ancestors)
 	return ancestors, nil
+}
+
+func (m *Machine) isStandby() bool {
+	return m.config.StandbyFor != "" && m.config.StandbyFor != m.realm
+}
+
+// shiftStandbyCursors gives the merged order of a standby an offset that is derived from its realm ID. It serves
+// the addresses of a former or future primary, whose order is another one, so each refuses the cursors of the other.
+func (v *View) shiftStandbyCursors(merged cursorRanges) (cursorRanges, error) {
+	if !v.machine.isStandby() || v.state.ownEnd == 0 {
+		return merged, nil
+	}
+	lineage, err := loadLineage(v.machine.own, v.machine.realm, 1)
+	return merged.shiftFrom(1, deriveOffset(history.ExtractHash(lineage.HistoryID()))), err
 }

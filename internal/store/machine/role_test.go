@@ -354,13 +354,17 @@ func TestPromotionRefusesAMirrorThatItCannotServe(t *testing.T) {
 
 // demoteNode applies a demotion to hq, and returns the node after its restart.
 func demoteNode(t *testing.T, hq *machinetest.Node, disk vfs.FS) *machinetest.Node {
-	command := hq.View().EncodeRoleChange(machine.RoleChange{Realm: standbyRealm, IncarnationID: "demotion", IsDemotion: true})
-	entries := []core.Entry{{Index: core.RaftIndex(len(hq.Entries) + 1), Commands: [][]byte{command}}}
-	require.ErrorIs(t, hq.Apply(entries), machine.ErrRoleChanged)
-	require.NoError(t, hq.Close())
-	standby := machinetest.Open(t, machine.Config{FS: disk, Realm: standbyRealm})
-	require.NoError(t, errors.Join(standby.Restore(nil), standby.CompleteRoleChange(t.Context(), entries)))
-	return standby
+	return changeRole(t, hq, disk, machine.RoleChange{Realm: standbyRealm, IncarnationID: "demotion", IsDemotion: true})
+}
+
+// changeRole applies change to node, and returns the node after its restart.
+func changeRole(t *testing.T, node *machinetest.Node, disk vfs.FS, change machine.RoleChange) *machinetest.Node {
+	entries := []core.Entry{{Index: core.RaftIndex(len(node.Entries) + 1), Format: format.Newest, Commands: [][]byte{node.View().EncodeRoleChange(change)}}}
+	require.ErrorIs(t, node.Apply(entries), machine.ErrRoleChanged)
+	require.NoError(t, node.Close())
+	restarted := machinetest.Open(t, machine.Config{FS: disk, Realm: change.Realm, StandbyFor: ownRealm})
+	require.NoError(t, errors.Join(restarted.Restore(nil), restarted.CompleteRoleChange(t.Context(), entries)))
+	return restarted
 }
 
 func TestDemotedRealmIsNotPromotedAgainWithItsSupersededHistory(t *testing.T) {
@@ -373,6 +377,12 @@ func TestDemotedRealmIsNotPromotedAgainWithItsSupersededHistory(t *testing.T) {
 	standby := demoteNode(t, hq, disk)
 	require.ErrorContains(t, standby.View().CheckPromotion(ownRealm, false), "--force")
 	require.NoError(t, standby.View().CheckPromotion(ownRealm, true))
+
+	// Its successor is then the one that is fenced.
+	id, err := standby.View().PlanPromotionID(ownRealm, "forced")
+	require.NoError(t, err)
+	forced := append(lineage[:1:1], machine.Incarnation{ID: id}).ComputeRank()
+	require.EqualValues(t, 2, forced.Epoch)
 }
 
 func TestDemotionAfterADeletionStartsWithoutLogs(t *testing.T) {
@@ -387,36 +397,82 @@ func TestDemotionAfterADeletionStartsWithoutLogs(t *testing.T) {
 	require.Equal(t, []string{machine.MergeDirectory, machine.MirrorsDirectory, machine.OwnDirectory}, names)
 }
 
-func TestNodeWithADamagedRoleFileRepeatsItsRoleChanges(t *testing.T) {
+func (s *roleScript) cloneWithDamagedRoleFile() *roleNode {
+	node := &roleNode{script: s, disk: s.reference.disk.Clone()}
+	s.t.Cleanup(node.closeMachine)
+	require.NoError(s.t, vfs.WriteFileAtomic(node.disk, machinetest.Directory+"/role", []byte("damaged")))
+	return node
+}
+
+func (s *roleScript) requireFinalState(node *roleNode) {
+	require.NoError(s.t, errors.Join(node.applyUpTo(len(s.entries)), node.saveCheckpoint()))
+	require.Equal(s.t, s.manifests[len(s.entries)-1], node.checkpoint)
+	require.Equal(s.t, machinetest.Replay(s.t, s.reference.View().ReadEvents, api.ReadEventsRequest{}), machinetest.Replay(s.t, node.View().ReadEvents, api.ReadEventsRequest{}))
+}
+
+func TestNodeWithADamagedRoleFileChangesNoLogUntilASnapshotNamesItsRole(t *testing.T) {
 	script := newRoleScript(t)
-	entryCount := len(script.entries)
-	for snapshotCount := range entryCount + 1 {
-		node := &roleNode{script: script, disk: script.reference.disk.Clone()}
-		t.Cleanup(node.closeMachine)
-		require.NoError(t, vfs.WriteFileAtomic(node.disk, machinetest.Directory+"/role", []byte("damaged")))
-		// The node has mirrored the other data centre in both of its terms as headquarters, and its demotion has moved the first mirror.
-		for _, path := range []string{"/replaced-2/mirrors/standby.0/first", "/mirrors/standby.0/second"} {
-			require.NoError(t, node.disk.MkdirAll(machinetest.Directory+path))
-		}
+	entryCount, end := len(script.entries), script.reference.OwnLog().End()
+	script.sources = nil
+	const lastRoleChangeCount = 7
+	for snapshotCount := lastRoleChangeCount; snapshotCount <= entryCount; snapshotCount++ {
+		node := script.cloneWithDamagedRoleFile()
 		require.NoError(t, node.runStep(node.openMachine))
-		require.NoError(t, node.installSnapshot(snapshotCount), "snapshot of %d entries", snapshotCount)
-		require.NoError(t, node.applyUpTo(entryCount), "snapshot of %d entries", snapshotCount)
-		require.NoError(t, node.saveCheckpoint())
-		require.Equal(t, script.manifests[entryCount-1], node.checkpoint, "snapshot of %d entries", snapshotCount)
-		require.Equal(t, machinetest.Replay(t, script.reference.View().ReadEvents, api.ReadEventsRequest{Realm: ownRealm}),
-			machinetest.Replay(t, node.View().ReadEvents, api.ReadEventsRequest{Realm: ownRealm}))
-		// A rename onto the first mirror replaces it in vfs.Memory, and fails on a real filesystem.
-		_, err := node.disk.List(machinetest.Directory + "/replaced-2/mirrors/standby.0/first")
-		require.NoError(t, err, "snapshot of %d entries", snapshotCount)
+		require.True(t, machine.IsBlocked(node.applyUpTo(entryCount)))
+		for _, earlier := range script.manifests[:lastRoleChangeCount-1] {
+			require.ErrorIs(t, node.Restore(earlier), core.ErrInstallIncomplete)
+			require.True(t, machine.IsBlocked(node.Install(t.Context(), earlier)))
+			require.False(t, node.AcceptSnapshot(earlier))
+		}
+		require.Equal(t, end, node.OwnLog().End())
+
+		require.True(t, node.AcceptSnapshot(script.manifests[snapshotCount-1]))
+		require.ErrorIs(t, node.applyUpTo(entryCount), core.ErrSuperseded)
+		require.NoError(t, node.installSnapshot(snapshotCount))
+		script.requireFinalState(node)
 	}
 }
 
 func TestNodeWithADamagedRoleFileAndACheckpointNeedsNoPeer(t *testing.T) {
 	script := newRoleScript(t)
-	node := &roleNode{script: script, disk: script.reference.disk.Clone(), checkpoint: script.reference.checkpoint, checkpointCount: len(script.entries)}
-	t.Cleanup(node.closeMachine)
-	require.NoError(t, vfs.WriteFileAtomic(node.disk, machinetest.Directory+"/role", []byte("damaged")))
 	script.sources = nil
-	require.NoError(t, node.runStep(node.openMachine))
-	require.Equal(t, machinetest.Replay(t, script.reference.View().ReadEvents, api.ReadEventsRequest{}), machinetest.Replay(t, node.View().ReadEvents, api.ReadEventsRequest{}))
+	for _, deletedPaths := range [][]string{nil, {"/replaced-1", "/replaced-2", "/replaced-3"}} {
+		node := script.cloneWithDamagedRoleFile()
+		node.checkpoint, node.checkpointCount = script.reference.checkpoint, len(script.entries)
+		for _, path := range deletedPaths {
+			require.NoError(t, node.disk.Remove(machinetest.Directory+path))
+		}
+		require.NoError(t, node.runStep(node.openMachine))
+		script.requireFinalState(node)
+	}
+}
+
+func TestRoleChangeReplacesTheSnapshotsOfTheEarlierRole(t *testing.T) {
+	script := newRoleScript(t)
+	leader := &roleNode{script: script, disk: script.prepareDisk(promotedEventCount)}
+	t.Cleanup(leader.closeMachine)
+	require.NoError(t, errors.Join(leader.openMachine(), leader.applyUpTo(script.mirroredCount)))
+	require.False(t, leader.NeedsCheckpoint())
+	require.False(t, leader.AcceptSnapshot(script.manifests[script.mirroredCount-1]))
+	require.True(t, leader.AcceptSnapshot(script.manifests[script.mirroredCount]))
+
+	require.NoError(t, leader.applyUpTo(script.mirroredCount+1))
+	require.True(t, leader.NeedsCheckpoint())
+	require.NoError(t, leader.saveCheckpoint())
+	require.False(t, leader.NeedsCheckpoint())
+}
+
+func TestNodeLeavesAnIncompleteRoleChangeForASnapshotOfALaterRole(t *testing.T) {
+	script := newRoleScript(t)
+	node := &roleNode{script: script, disk: script.prepareDisk(0)}
+	t.Cleanup(node.closeMachine)
+	sources, last := script.sources, len(script.entries)
+	script.sources = nil
+	require.NoError(t, node.openMachine())
+	require.ErrorContains(t, node.applyUpTo(last), "no node has")
+	require.True(t, node.AcceptSnapshot(script.manifests[last-1]))
+	require.ErrorIs(t, node.applyUpTo(last), core.ErrSuperseded)
+	script.sources = sources
+	require.NoError(t, node.installSnapshot(last))
+	script.requireFinalState(node)
 }

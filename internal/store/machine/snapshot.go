@@ -25,6 +25,7 @@ func (m *Machine) Checkpoint() (manifest []byte, sync func() error, err error) {
 		return nil, nil, err
 	}
 	m.hasNewFloor.Store(false)
+	m.hasNewRole.Store(false)
 	return current.Encode(), m.SyncLocalLogs, nil
 }
 
@@ -63,7 +64,12 @@ func (m *Machine) decodeOwnManifest(encoded []byte) (manifest Manifest, isReplac
 // Restore implements consensus.StateMachine. It adds and removes no event.
 func (m *Machine) Restore(encoded []byte) error {
 	manifest, isReplaced, err := m.decodeOwnManifest(encoded)
-	if err != nil {
+	switch isRoleUnknown := errors.Is(err, errRoleUnknown); {
+	case isRoleUnknown && len(encoded) > 0:
+		return core.ErrInstallIncomplete
+	case isRoleUnknown:
+		return nil
+	case err != nil:
 		return err
 	}
 	if isReplaced || manifest.state.role.start.id != "" {
@@ -120,6 +126,11 @@ func (m *Machine) replaceState(next state) {
 // the merge log lack; mirrors fill in afterwards. After an error it may be
 // called again, with this or a later manifest, and continues where it stopped.
 func (m *Machine) Install(ctx context.Context, encoded []byte) error {
+	m.hasAcceptedRole.Store(false)
+	return m.installManifest(ctx, encoded)
+}
+
+func (m *Machine) installManifest(ctx context.Context, encoded []byte) error {
 	manifest, _, err := m.decodeOwnManifest(encoded)
 	if err != nil {
 		return err
@@ -154,6 +165,7 @@ func (m *Machine) Install(ctx context.Context, encoded []byte) error {
 	if err != nil {
 		return err
 	}
+	m.hasNewRole.Store(m.uninstalled != nil)
 	m.needsInstall, m.uninstalled = false, nil
 	m.replaceState(installed)
 	return nil

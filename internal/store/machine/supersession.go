@@ -2,16 +2,33 @@ package machine
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/bincodec"
+	"github.com/kolvana/realmlog/internal/log/history"
 )
 
-const promotionIDPrefix = "promotion-"
+// The ID of an incarnation tells what has started it. That of a promotion continues with its epoch and
+// epochSeparator, except in format versions before 4, where the epoch is one above that of its parent.
+const (
+	promotionIDPrefix = "promotion-"
+	epochSeparator    = "."
+	// RecoveryIDPrefix starts the ID of the incarnation of a recovery.
+	RecoveryIDPrefix = "recovery-"
+)
 
 // NewPromotionID returns the ID of an incarnation that a promotion starts. The parameter randomID must have no slash.
 func NewPromotionID(randomID string) string { return promotionIDPrefix + randomID }
+
+// PlanPromotionID is NewPromotionID with an epoch above that of every history of realm that this standby knows.
+func (v *View) PlanPromotionID(realm, randomID string) (string, error) {
+	lineage, err := v.Lineage(realm)
+	origin, _ := v.Origin(realm)
+	epoch := max(lineage.ComputeRank().Epoch, origin.Promotion.Lineage.ComputeRank().Epoch) + 1
+	return NewPromotionID(strconv.FormatUint(epoch, 10) + epochSeparator + randomID), err
+}
 
 // IsPromotion reports whether the promotion of a standby has started the incarnation.
 func (i Incarnation) IsPromotion() bool { return strings.HasPrefix(i.ID, promotionIDPrefix) }
@@ -20,6 +37,28 @@ func (i Incarnation) IsPromotion() bool { return strings.HasPrefix(i.ID, promoti
 func (l Lineage) Supersedes(id api.HistoryID) bool {
 	index := slices.IndexFunc(l, func(incarnation Incarnation) bool { return incarnation.HistoryID() == id })
 	return index >= 0 && slices.ContainsFunc(l[index+1:], Incarnation.IsPromotion)
+}
+
+// ComputeRank returns the rank of the latest history, without FoundedAt.
+func (l Lineage) ComputeRank() history.Rank {
+	rank := history.Rank{First: l[:min(1, len(l))].HistoryID(), Latest: l.HistoryID(), HistoryCount: len(l)}
+	for _, incarnation := range l {
+		if suffix, isPromotion := strings.CutPrefix(incarnation.ID, promotionIDPrefix); isPromotion {
+			digits, _, _ := strings.Cut(suffix, epochSeparator)
+			epoch, _ := strconv.ParseUint(digits, 10, 64) // It is 0 for an ID without an epoch.
+			rank.Epoch, rank.Promotion = max(rank.Epoch+1, epoch), incarnation.HistoryID()
+		} else if !strings.HasPrefix(incarnation.ID, RecoveryIDPrefix) {
+			rank.Base = incarnation.HistoryID()
+		}
+	}
+	return rank
+}
+
+// Overrides reports whether the promotions of l end the history of other even if no data centre serves l any more.
+// That includes every history that l Supersedes. It excludes those after an init or a restore that l
+// lacks, because an operator may have made that when both data centres were lost.
+func (l Lineage) Overrides(other history.Rank) bool {
+	return l.Contains(other.Base) && l.ComputeRank().ComparePromotions(other) > 0
 }
 
 // Promotion is the latest promotion of an origin that this realm has learned from the origin itself.
@@ -55,14 +94,14 @@ func EncodePromotion(origin Origin, promotion Promotion) []byte {
 }
 
 func (b *batch) applyPromotion(origin string, generation uint64, promotion Promotion) {
-	if history, _ := b.editHistory(origin, generation); history != nil && promotion.IsNewerThan(history.Promotion) {
-		history.Promotion = promotion
+	if mirrored, _ := b.editHistory(origin, generation); mirrored != nil && promotion.IsNewerThan(mirrored.Promotion) {
+		mirrored.Promotion = promotion
 	}
 }
 
 // Supersession is the fence of a realm whose standby takes over. Its logs, watermarks and archive no longer change.
 type Supersession struct {
-	// Successor is the lineage of the promoted standby. It is empty from the handover of a planned switch until the promotion is known.
+	// Successor is the lineage of the other data centre. It is empty from the handover of a planned switch until the promotion is known.
 	Successor Lineage
 }
 
@@ -74,7 +113,7 @@ func (v *View) Supersession() (Supersession, bool) {
 	return *v.state.supersession, true
 }
 
-// CheckNotSuperseded returns the refusal of every change in a realm with a Supersession.
+// CheckNotSuperseded returns the refusal of every change and every linearizable read in a realm with a Supersession.
 func (v *View) CheckNotSuperseded() error { return v.state.checkNotSuperseded(v.machine.realm) }
 
 func (s *state) checkNotSuperseded(realm string) error {

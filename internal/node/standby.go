@@ -1,0 +1,98 @@
+package node
+
+import (
+	"context"
+	"strings"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/server/service"
+)
+
+// A standby has the addresses of a former or future primary. So it refuses each request whose names are
+// relative to the node's realm: it would answer from, or store in, its own streams, which no promotion keeps.
+
+// buildStandbyRefusal returns nil unless c is the result of ForRealm for a standby.
+func (c Config) buildStandbyRefusal() func() error {
+	if c.Failover == nil || c.Realm != c.Failover.Standby {
+		return nil
+	}
+	return func() error {
+		return api.Errorf(api.CodeUnavailable, "this data centre is the standby of realm %q; send the request to the other data centre", c.Failover.Primary)
+	}
+}
+
+// standbyBackend refuses the state of named consumers and groups, without which none starts or continues.
+type standbyBackend struct {
+	service.Backend
+	realm      string
+	newRefusal func() error
+}
+
+func (b standbyBackend) ReadStream(ctx context.Context, request api.ReadStreamRequest) (api.StreamPage, error) {
+	if strings.HasPrefix(request.Stream, b.realm+"/"+api.ConsumerStreamPrefix) {
+		return api.StreamPage{LastVersion: api.NoStream}, b.newRefusal()
+	}
+	return b.Backend.ReadStream(ctx, request)
+}
+
+// standbyBuilds refuses to change jobs, wants, runs, taints and backfills, and to report one of the primary as not found.
+type standbyBuilds struct {
+	api.Builds
+	newRefusal func() error
+}
+
+func (b standbyBuilds) ApplyJobs(context.Context, api.ApplyJobsRequest) (api.JobList, error) {
+	return api.JobList{}, b.newRefusal()
+}
+
+func (b standbyBuilds) DeleteJob(context.Context, api.JobRequest) (api.JobInfo, error) {
+	return api.JobInfo{}, b.newRefusal()
+}
+
+func (b standbyBuilds) RebuildJob(context.Context, api.JobRequest) (api.JobInfo, error) {
+	return api.JobInfo{}, b.newRefusal()
+}
+
+func (b standbyBuilds) RollBackJob(context.Context, api.RollBackJobRequest) (api.JobInfo, error) {
+	return api.JobInfo{}, b.newRefusal()
+}
+
+func (b standbyBuilds) CreateWant(context.Context, api.CreateWantRequest) (api.Want, error) {
+	return api.Want{}, b.newRefusal()
+}
+
+func (b standbyBuilds) GetWant(context.Context, api.GetRequest) (api.Want, error) {
+	return api.Want{}, b.newRefusal()
+}
+
+func (b standbyBuilds) CancelWant(context.Context, api.CancelRequest) (api.Want, error) {
+	return api.Want{}, b.newRefusal()
+}
+
+func (b standbyBuilds) CancelRun(context.Context, api.CancelRequest) (api.Run, error) {
+	return api.Run{}, b.newRefusal()
+}
+
+func (b standbyBuilds) CreateTaint(context.Context, api.CreateTaintRequest) (api.Taint, error) {
+	return api.Taint{}, b.newRefusal()
+}
+
+func (b standbyBuilds) GetTaint(context.Context, api.GetRequest) (api.Taint, error) {
+	return api.Taint{}, b.newRefusal()
+}
+
+func (b standbyBuilds) CreateBackfill(context.Context, api.CreateBackfillRequest) (api.Backfill, error) {
+	return api.Backfill{}, b.newRefusal()
+}
+
+func (b standbyBuilds) GetBackfill(context.Context, api.GetRequest) (api.Backfill, error) {
+	return api.Backfill{}, b.newRefusal()
+}
+
+func (b standbyBuilds) CancelBackfill(context.Context, api.CancelRequest) (api.Backfill, error) {
+	return api.Backfill{}, b.newRefusal()
+}
+
+func (b standbyBuilds) GetOperation(context.Context, api.GetOperationRequest) (api.Operation, error) {
+	return api.Operation{}, b.newRefusal()
+}
