@@ -222,7 +222,7 @@ func (s *Shipper) CheckNotServedElsewhere(ctx context.Context) error {
 			if claim, _ := link.ExchangeClaims(ctx, s.config.Links, address, s.config.Realm, nil); claim.History == 0 {
 				return nil
 			}
-			return api.Errorf(api.CodeFailedPrecondition, "the other data centre serves realm %q at %s; to make these nodes its standby, set realm to %q in their files, "+
+			return api.Errorf(api.CodeFailedPrecondition, "the other data centre serves realm %q at %s; stop its nodes to replace it, or to make these nodes its standby, set realm to %q in their files, "+
 				"and exchange the certificate and key in tls with those in failover", s.config.Realm, address, s.policy.Failover.Standby)
 		})
 	}

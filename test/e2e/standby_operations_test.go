@@ -53,6 +53,7 @@ func TestReplacementOfALostHeadquartersBecomesTheStandby(t *testing.T) {
 	local := startExportFleet(t, harness.Options{Shape: standbyShape, TLS: true})
 	local.appendIDs("hq", ordersStream, "kept")
 	local.WaitForMirror(fleet.Standby, "hq")
+	backupPath := local.createBackup("hq")
 	local.Kill("hq-1")
 	local.promote(fleet.Standby)
 	local.appendIDs(fleet.Standby, ordersStream, "promoted")
@@ -62,6 +63,9 @@ func TestReplacementOfALostHeadquartersBecomesTheStandby(t *testing.T) {
 		// The init succeeds if a stall of the host delays the answer of the other data centre.
 		if result := local.RunCommand("hq", "init"); !strings.Contains(result.Stderr, `set realm to "standby"`) {
 			return fmt.Errorf("init was not refused: %s%s", result.Stdout, result.Stderr)
+		}
+		if result := local.RunCommand("hq", "restore", backupPath, "--dry-run"); !strings.Contains(result.Stderr, `set realm to "standby"`) {
+			return fmt.Errorf("the restore was not refused: %s%s", result.Stdout, result.Stderr)
 		}
 		return nil
 	})

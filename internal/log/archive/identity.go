@@ -50,9 +50,7 @@ func (r *Reader) CheckRecord(ctx context.Context, realm string, record Record) (
 	case record.History != 0:
 		isStored, err = r.hasMarks(ctx, realm, record)
 	case record.IsUnknown:
-		var points []Point
-		points, err = r.WithEmptyCache(ctx).ListPoints(realm)
-		isStored = len(points) > 0
+		isStored, err = r.hasManifest(ctx, realm)
 	}
 	// Only the realm's own store can have a damaged manifest of it.
 	if _, isDamaged := errors.AsType[*DamagedManifestError](err); isDamaged || errors.Is(err, bincodec.ErrCorrupt) {
@@ -69,6 +67,16 @@ func (r *Reader) hasIdentity(ctx context.Context, realm string, record Record) (
 		return false, err
 	}
 	keys, err := r.listManifests(ctx, formatDirectory(realm, record.History), record.Sequence, 1)
+	return len(keys) > 0, err
+}
+
+// hasManifest reports whether a history of realm has begun an upload to the store, which need not have reached a Point.
+func (r *Reader) hasManifest(ctx context.Context, realm string) (bool, error) {
+	directories, err := r.listHistoryDirectories(ctx, realm)
+	var keys []string
+	for index := 0; err == nil && len(keys) == 0 && index < len(directories); index++ {
+		keys, err = r.listManifests(ctx, directories[index], 0, 1)
+	}
 	return len(keys) > 0, err
 }
 

@@ -35,6 +35,9 @@ func (m maintenance) Backup(ctx context.Context, request api.BackupRequest, outp
 }
 
 func (m maintenance) Restore(ctx context.Context, request api.RestoreRequest, input io.Reader) (api.Incarnation, error) {
+	if err := m.shipper.CheckNotServedElsewhere(ctx); err != nil {
+		return api.Incarnation{}, err
+	}
 	return m.Store.Restore(ctx, request, input, m.shipper.SearchCopies)
 }
 
