@@ -112,3 +112,11 @@ func (n *Node) CheckFiles() error {
 	}
 	return err
 }
+
+// ScrubWAL reports whether the WAL on the disk is damaged. The next applied entry then causes a checkpoint, which releases the damaged files.
+func (n *Node) ScrubWAL() (isDamaged bool, err error) {
+	if isDamaged, err = n.disk.ScrubWAL(); isDamaged {
+		n.step(n.core.RequestCheckpoint)
+	}
+	return isDamaged, err
+}

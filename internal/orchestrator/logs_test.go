@@ -36,3 +36,21 @@ func TestLogOfACanceledRunEndsWithTheExitOfItsJobOrItsLease(t *testing.T) {
 		require.True(t, call(t, site.GetRunLogs, request).End)
 	})
 }
+
+func TestLogOfACanceledRunDoesNotEndByTheSystemClock(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		site.setJobDuration(time.Hour)
+		site.applyJobs(newJob("a"))
+		destroyWorker := site.startWorker("board", 1)
+		wantID := site.createWant("site/a")
+		advanceTime(time.Second)
+		destroyWorker()
+		request := api.RunLogsRequest{ID: site.getWant(wantID).RunID}
+		call(t, site.CancelRun, api.CancelRequest{ID: request.ID})
+		realmTime := time.Now()
+		site.settings.Now = func() time.Time { return realmTime }
+		site.restartNode()
+		advanceTime(time.Minute)
+		require.False(t, call(t, site.GetRunLogs, request).End)
+	})
+}

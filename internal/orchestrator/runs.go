@@ -122,7 +122,7 @@ func (q *query) isLogComplete(realm, id string) (bool, error) {
 		return true, nil
 	}
 	scheduled, _ := model.Decode[model.RunScheduled](first) // A malformed run has no lease.
-	if time.Since(last.Time).Abs() >= time.Duration(scheduled.LeaseTimeout) {
+	if q.config.Now().Sub(last.Time).Abs() >= time.Duration(scheduled.LeaseTimeout) {
 		return true, nil
 	}
 	page, err := q.reader(api.ReadStreamRequest{Stream: model.KindLog.Stream(realm, id), Backward: true, Limit: 1})

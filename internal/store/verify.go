@@ -23,6 +23,10 @@ func (s *Store) Verify(ctx context.Context) (api.VerifyReport, error) {
 	if err := s.checkFiles(); err != nil {
 		report.Problems = append(report.Problems, err.Error())
 	}
+	isWALRepaired, err := s.repairWAL(ctx)
+	if err != nil {
+		report.Problems = append(report.Problems, "WAL: "+err.Error())
+	}
 	view, repairedBefore := s.machine.View(), s.RepairedRanges()
 	logs, _ := view.OpenLogs() // CheckMirrorsCaughtUp reports a mirror that cannot be opened.
 	timedOutPeers := map[string]bool{}
@@ -40,6 +44,9 @@ func (s *Store) Verify(ctx context.Context) (api.VerifyReport, error) {
 		report.Problems = append(report.Problems, "archive: "+err.Error())
 	}
 	report.RepairedRanges = s.RepairedRanges() - repairedBefore
+	if isWALRepaired {
+		report.RepairedRanges++
+	}
 	return report, s.convertError(ctx, ctx.Err())
 }
 

@@ -36,6 +36,8 @@ type FS interface {
 	SetModified(path string, seconds int64) error
 	// SyncTimes makes the timestamps of path durable, which File.Sync does not.
 	SyncTimes(path string) error
+	// DropCache makes the next reads of the synced content of path come from the disk. It is only advice, and so cannot fail.
+	DropCache(path string)
 	// FreeBytes returns the space available in the filesystem of directory.
 	FreeBytes(directory string) (uint64, error)
 }

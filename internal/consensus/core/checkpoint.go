@@ -41,6 +41,9 @@ func (c *Core) isCheckpointDue() bool {
 		c.log.countBytes(last, a.appliedIndex) >= c.config.CheckpointBytes || c.now-a.lastCheckpoint >= checkpointInterval
 }
 
+// RequestCheckpoint makes a checkpoint due as soon as an entry after the last one is applied.
+func (c *Core) RequestCheckpoint() { c.applier.lastCheckpoint = c.now - checkpointInterval }
+
 func (c *Core) startCheckpoint() {
 	a := &c.applier
 	a.checkpointPhase = checkpointSyncing

@@ -300,6 +300,9 @@ func (d *Disk) Maintain() error {
 // CheckFiles is wal.Log.CheckFiles.
 func (d *Disk) CheckFiles() (isTouched bool, err error) { return d.log.CheckFiles() }
 
+// ScrubWAL is wal.Log.Scrub.
+func (d *Disk) ScrubWAL() (isDamaged bool, _ error) { return d.log.Scrub() }
+
 // Close closes the files. It must not run concurrently with any other method.
 func (d *Disk) Close() error {
 	if d.appliedFile != nil {

@@ -41,6 +41,7 @@ func (l *Log) scrubAdjacent(from api.Position, maxBytes int) (next api.Position,
 	if current.isAbsent(from) {
 		return current.findSegment(from).Last + 1, 0, nil
 	}
+	l.dropCacheAtSegmentStart(current, from)
 	extents, err := l.locateBlocks(current, from)
 	next = from
 	if err == nil {
@@ -54,6 +55,13 @@ func (l *Log) scrubAdjacent(from api.Position, maxBytes int) (next api.Position,
 		return next, byteCount, err
 	}
 	return l.skipDamage(next), byteCount, nil
+}
+
+// dropCacheAtSegmentStart makes a pass over the log read the disk, because the page cache would hide its damage until a reboot.
+func (l *Log) dropCacheAtSegmentStart(current *state, position api.Position) {
+	if current.findSegment(position).First == position {
+		l.fs.DropCache(l.formatSegmentPath(position))
+	}
 }
 
 // VerifyChain is a thorough Scrub of the whole log: it decompresses each sealed
@@ -87,6 +95,7 @@ func (l *Log) verifyBlock(position api.Position, previous event.Mark) (end event
 	if current.isAbsent(position) {
 		return event.Mark{Position: current.findSegment(position).Last}, ErrNotLocal
 	}
+	l.dropCacheAtSegmentStart(current, position)
 	extents, err := l.locateBlocks(current, position)
 	if err != nil {
 		return end, err
@@ -113,6 +122,7 @@ func (l *Log) skipDamage(position api.Position) api.Position {
 func (l *Log) scrubTailFile() error {
 	l.syncMutex.Lock()
 	defer l.syncMutex.Unlock()
+	l.fs.DropCache(l.formatTailPath())
 	data, err := salvageAndReplace(l.fs, l.formatTailPath())
 	if err != nil {
 		// A replacement may have failed after its rename.

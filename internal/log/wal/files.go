@@ -215,7 +215,7 @@ func (l *Log) releaseOldestFile(before Sequence) (released bool, err error) {
 		return false, nil
 	}
 	path, freePath := l.formatPath(completed[0].number, fileSuffix), l.formatPath(completed[0].number, freeSuffix)
-	isRecycled := completed[0].version == latestVersion && !completed[0].hasInvalidSector &&
+	isRecycled := completed[0].version == latestVersion && !completed[0].hasInvalidSector && completed[0].number > l.damagedNumber.Load() &&
 		completed[0].size == min(currentBytes, l.options.MaxFileBytes) && len(l.freePaths) < maxFreeFiles
 	if isRecycled {
 		err = l.fs.Rename(path, freePath)

@@ -55,6 +55,8 @@ type Log struct {
 
 	// isLegacy means that new files have legacyVersion.
 	isLegacy atomic.Bool
+	// damagedNumber is the number of the newest file in which Scrub has found damage, or 0.
+	damagedNumber atomic.Uint64
 
 	// Only Write and Close use these fields.
 	buffer         []byte
@@ -219,7 +221,7 @@ func (l *Log) confirmRecord() error {
 }
 
 func (l *Log) writeRecord(record Record) error {
-	if l.current.hasRecord() && !l.hasRoom(record) {
+	if l.current.hasRecord() && (!l.hasRoom(record) || l.current.number == l.damagedNumber.Load()) {
 		if err := l.switchFile(); err != nil {
 			return err
 		}

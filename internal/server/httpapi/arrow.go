@@ -29,7 +29,10 @@ func (h *handler) serveArrow(writer http.ResponseWriter, request *http.Request, 
 	}
 	maxEvents := selection.Limit
 	selection.Limit = min(maxEvents, api.MaxPageEvents)
-	if _, err := callRead(request.Context(), parameters, (&replaySubscription{selection}).probeStart, api.Store(h.backend)); err != nil {
+	// This read waits for MinPosition, because no timeout applies once the status is sent.
+	probe := selection
+	probe.Limit = selectProbeLimit(selection.Limit)
+	if _, err := callRead(request.Context(), parameters, h.backend.ReadEvents, probe); err != nil {
 		return err
 	}
 	writer.Header().Set("Content-Type", eventtable.ArrowMediaType)

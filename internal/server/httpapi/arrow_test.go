@@ -46,3 +46,23 @@ func TestArrowBatchesWaitForABackgroundSlot(t *testing.T) {
 		require.NoError(t, reader.Err())
 	})
 }
+
+type laggingBackend struct{ singleEventBackend }
+
+func (b laggingBackend) ReadEvents(ctx context.Context, request api.ReadEventsRequest) (api.EventPage, error) {
+	if request.MinPosition > 0 {
+		if err := notify.Sleep(ctx, time.Hour); err != nil {
+			return api.EventPage{}, err
+		}
+	}
+	return b.singleEventBackend.ReadEvents(ctx, request)
+}
+
+func TestArrowReadWaitsForMinPositionOnlyWithinItsTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		request, response := httptest.NewRequest(http.MethodGet, "/v1/events?realm=site&min_position=5&timeout=2s", nil), httptest.NewRecorder()
+		request.Header.Set("Accept", eventtable.ArrowMediaType)
+		NewHandler(Config{Backend: laggingBackend{}, Scheduler: background.NewScheduler(1)}).ServeHTTP(response, request)
+		require.Equal(t, http.StatusServiceUnavailable, response.Code)
+	})
+}
