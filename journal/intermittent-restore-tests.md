@@ -40,4 +40,4 @@ It never failed, but under the race detector the logs used 30.9 MiB at that poin
 ## Open
 
 By reading, a site's first deletion from a mirror can commit after a fork of that mirror was resolved, if it was planned before the fork.
-It would then delete files of the fork archive from which a node still copies the shared prefix. The release has the same code. It was not reproduced.
+It would then delete files of the fork archive from which a node still copies the shared prefix. The release has the same code. [It is fixed](bug-deletion-after-fork-resolution.md) from format version 4 on.

@@ -73,6 +73,9 @@ func (b *batch) applyFloors(reader *bincodec.Reader) {
 	if api.Position(reader.Uvarint()) != b.state.sumLastPages() {
 		return
 	}
+	if b.state.format >= format.V4 && b.state.isRaisedInArchive(mirrors) {
+		return
+	}
 	b.state.deleted = own
 	b.hasNewFloor = true
 	b.editHistoryList()
@@ -81,6 +84,17 @@ func (b *batch) applyFloors(reader *bincodec.Reader) {
 			b.editHistoryAt(index).Deleted = mirrors[index]
 		}
 	}
+}
+
+// isRaisedInArchive reports whether one of mirrors was planned before a fork of its history was resolved.
+// The nodes copy the shared prefix from the fork archive, so that must keep it.
+func (s *state) isRaisedInArchive(mirrors []checkpoint.Root) bool {
+	for index, history := range s.histories[:min(len(mirrors), len(s.histories))] {
+		if history.IsArchive() && mirrors[index].Floor.Position > history.Deleted.Floor.Position {
+			return true
+		}
+	}
+	return false
 }
 
 // findExpiredPart returns the index of a part of b.appends that may repeat a deleted event, or -1.

@@ -1,6 +1,7 @@
 package machine_test
 
 import (
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -86,4 +87,29 @@ func TestKnownIssueForkArchiveOfAFilteredCopyIsDeletedWithinTheBudget(t *testing
 	require.NoError(t, err)
 	node.Commit(command)
 	knownissue.ExpectFailure(t, planMirrorLimit(node, archived, 600) > 0, "a site deletes nothing of a fork archive, although its origin has archived the shared prefix")
+}
+
+func TestDeletionThatWasPlannedBeforeAForkResolutionLeavesTheForkArchive(t *testing.T) {
+	node, origin := openSmallFiles(t, nil, nil), machinetest.NewRealm(t, "hq", 100)
+	restored := restoreBackup(t, origin, api.BackupRequest{Realm: "hq"}, "restored", "")
+	origin.AppendEvents("lost", 2000)
+	node.Commit()
+	node.Mirror(origin, origin.View().Position())
+	resolveFork := sync.OnceFunc(func() {
+		node.Commit(machine.EncodeFork("hq", 0, "conflict", readLineage(t, restored)))
+		command, _, err := node.View().PlanForkResolution("hq", "")
+		require.NoError(t, err)
+		node.Commit(command)
+	})
+	writer := machinetest.NewFloorWriter(node.Machine, func(command []byte) ([]api.AppendResult, error) {
+		resolveFork()
+		outcome := node.Commit(command)[0]
+		return outcome.Results, outcome.Err
+	})
+	require.NoError(t, writer.RaiseFloors(machine.FloorPlan{Limits: map[string]api.Position{"hq.0": origin.View().Position()}}))
+	require.NoError(t, node.DeleteFiles())
+
+	log, _, err := node.ReconcileMirror("hq")
+	require.NoError(t, err)
+	require.EqualValues(t, 101, log.End())
 }
