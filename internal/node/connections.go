@@ -1,6 +1,8 @@
 package node
 
 import (
+	"math"
+	"net"
 	"net/http"
 	"runtime"
 
@@ -13,10 +15,16 @@ import (
 // connectionsPerCore bounds the runnable handlers that a consensus message can wait behind.
 const connectionsPerCore = 2048
 
-// selectConnectionLimit returns the limit of each of the two client ports. It leaves
-// a third of the file descriptors to the store and the peers.
-func selectConnectionLimit() int {
-	return limitToDescriptors(connectionsPerCore*runtime.GOMAXPROCS(0), 3)
+// selectConnectionLimit returns the limit of each client port. Those that are open share two thirds
+// of the file descriptors equally, which leaves a third to the store and the peers.
+func (l listeners) selectConnectionLimit() int {
+	var portCount uint64
+	for _, listener := range []net.Listener{l.http, l.grpc, l.mqtt, l.kafka} {
+		if listener != nil {
+			portCount++
+		}
+	}
+	return min(connectionsPerCore*runtime.GOMAXPROCS(0), 2*limitToDescriptors(math.MaxInt32/2, 3*portCount))
 }
 
 // selectHandshakeLimit returns the limit of unauthenticated connections of the peer port and of the link port.

@@ -63,7 +63,7 @@ func (n *node) serveGRPC(ctx context.Context) error {
 	grpcapi.RegisterEnrollment(server, n.connectEnrollment())
 	kurrentapi.Register(server, n.backend, n.config.Realm)
 	context.AfterFunc(ctx, server.Stop)
-	return server.Serve(n.budget.WrapListener(socket.WrapListener(n.listeners.grpc), selectConnectionLimit()))
+	return server.Serve(n.budget.WrapListener(socket.WrapListener(n.listeners.grpc), n.listeners.selectConnectionLimit()))
 }
 
 func (n *node) serveHTTP(ctx context.Context) error {
@@ -81,7 +81,7 @@ func (n *node) serveHTTP(ctx context.Context) error {
 		Backend: n.backend, Scheduler: n.store.Scheduler(), Admission: n.newAdmission(), Builds: n.builds, Maintenance: n.maintenance, Routes: routes,
 		Administration: n.administration, Enrollment: n.connectEnrollment(), Chunks: n.chunks,
 	})
-	limited := n.budget.WrapListener(n.listeners.http, selectConnectionLimit())
+	limited := n.budget.WrapListener(n.listeners.http, n.listeners.selectConnectionLimit())
 	listener := headerListener{Listener: limited, tlsConfig: n.authority.ClientPortTLS()}
 	if listener.tlsConfig != nil {
 		handler = access.AuthenticateHTTP(n.authority, handler)
