@@ -76,6 +76,8 @@ type Config struct {
 	KeepDropped func(wire.Dropped)
 	// Now is the wall clock; nil selects time.Now.
 	Now func() time.Time
+	// PreviousClock is the result of SaveClock, if this process has run a node on Directory before.
+	PreviousClock SavedClock
 	// Logger is nil for slog.Default.
 	Logger *slog.Logger
 
@@ -149,7 +151,7 @@ func Load(config Config, random *rand.Rand) (*core.Core, *disk.Disk, error) {
 		Formats: config.Formats, Node: config.Node, Members: config.Members, Random: random, Logger: logger,
 		GracePeriod: config.GracePeriod, BootstrapTimeout: config.BootstrapTimeout, CommitInterval: config.CommitInterval,
 		ClockStepDelay: config.ClockStepDelay, HasLinks: config.HasLinks, IsContinued: config.IsContinued, AwaitsBootstrap: config.AwaitsBootstrap, ReadManifestTime: config.ReadManifestTime,
-		CheckpointBytes: config.CheckpointBytes, CheckpointEntries: config.CheckpointEntries, Memory: config.Memory,
+		PreviousClock: config.PreviousClock.advanceToNow(), CheckpointBytes: config.CheckpointBytes, CheckpointEntries: config.CheckpointEntries, Memory: config.Memory,
 		AcceptsPeers: config.Network != nil, Deleter: deleter, IsBelowReserve: config.IsBelowReserve, IsInstallIncomplete: isInstallIncomplete,
 	}, stored, machineLost), storage, nil
 }

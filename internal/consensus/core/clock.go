@@ -32,6 +32,15 @@ func (c *Core) computeClockOffset(wallMicros int64) realmclock.Offset {
 	return realmclock.NewOffset(time.UnixMicro(wallMicros), c.clock.monotonic)
 }
 
+// continueClock keeps a restart within one process from looking like a power cut, after which the realm would accept a rejected step.
+func (c *Core) continueClock() {
+	if previous := c.config.PreviousClock; previous != nil {
+		c.clock.realm.Adopt(previous, 0)
+		c.clock.realm.MergeLinked(previous, 0)
+		c.clock.anchor = c.clock.realm.Accepted()
+	}
+}
+
 func (c *Core) sampleClock(sender *peer, answer *wire.Answer) {
 	roundTrip, realm := c.clock.monotonic-answer.ProbeSentAt, c.clock.realm
 	if !sender.hasClockOffset || roundTrip <= maxClockError {
@@ -131,7 +140,8 @@ func (c *Core) ObserveLinkedClock(realm string, reading time.Time) {
 	c.clock.realm.ObserveLinked(realm, reading, c.clock.monotonic)
 }
 
-func (c *Core) buildClockReport() *realmclock.Report {
+// BuildClockReport returns the realm clock at the time of the last Advance, or nil if it is not running.
+func (c *Core) BuildClockReport() *realmclock.Report {
 	c.updateClock()
 	return c.clock.realm.BuildReport()
 }

@@ -39,6 +39,8 @@ type Config struct {
 	ReadManifestTime func(manifest []byte) time.Time
 	// IsContinued means that this process has just stopped a confirmed Core on the same directory, which so has lost no write.
 	IsContinued bool
+	// PreviousClock, unless nil, is the realm clock of a Core that this process has stopped, as of the call of New.
+	PreviousClock *realmclock.Report
 	// AwaitsBootstrap keeps an empty node from joining the realm of its peers, which a recovery replaces.
 	AwaitsBootstrap bool
 	// AcceptsPeers means that other nodes can connect, also ones that Members does not list.

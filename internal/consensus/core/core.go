@@ -101,6 +101,7 @@ func New(config Config, stored *wire.Record, machineLost bool) *Core {
 		durableIndex: c.log.lastIndex(), writtenCommit: stored.HardState.Commit,
 	}
 	c.clock = clocks{realm: realmclock.New(c.config.ClockStepDelay), anchor: realmclock.Offset(c.log.findLastTime())}
+	c.continueClock()
 	c.startApplier(machineLost)
 	c.restartRecovery()
 	c.updatePeers()

@@ -63,7 +63,7 @@ func (c *Core) answerProbe(prober *peer, probe *wire.Probe) {
 		HasLeader: c.leader != raft.None, Formats: c.config.Formats, IsTaskStalled: c.isTaskStalled(),
 		IsBelowReserve: c.config.IsBelowReserve(), IsUnregistered: c.recovery.phase != phaseRegistered, HasOnlyVoteFloor: c.recovery.hasOnlyVoteFloor(),
 	}
-	answer.Clock = c.buildClockReport()
+	answer.Clock = c.BuildClockReport()
 	answer.IsAdopted, answer.AdoptedNonces = c.recovery.isAdopted, c.recovery.adoptedNonces
 	if p := &c.proposals; !p.isEmpty() && p.lastCommandTerm == c.term() && prober.id == c.leader {
 		answer.Forwarded = wire.Forwarded{Sequence: p.lastCommandSequence, Bytes: p.admittedBytes}

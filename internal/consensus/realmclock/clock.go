@@ -246,6 +246,21 @@ func (c *Clock) BuildReport() *Report {
 	return report
 }
 
+// Advance returns r as it would be after elapsed.
+func (r Report) Advance(elapsed time.Duration) *Report {
+	micros := elapsed.Microseconds()
+	r.Micros, r.Age, r.Linked = r.Micros+micros, r.Age+elapsed, slices.Clone(r.Linked)
+	if r.LowerBoundMicros != nil {
+		r.LowerBoundMicros = new(*r.LowerBoundMicros + micros)
+	}
+	for index := range r.Linked {
+		r.Linked[index].Age += elapsed
+	}
+	// The next Clock has no median yet, so its step delay starts again.
+	r.MedianMicros, r.MedianAge = 0, 0
+	return &r
+}
+
 // MergeLinked takes the samples of linked realms from a report that arrived at the given monotonic time.
 func (c *Clock) MergeLinked(report *Report, monotonic time.Duration) {
 	if report.NeedsLinked {
