@@ -201,3 +201,4 @@ Hashes from between eaad2ed and 4e80d14, and from between 95c02e4 and 4250d2a, n
 | [first-use](first-use.md) | What needed a guess when following the README in a fresh clone? |
 | [manual](manual.md) | How did the manual get below 22,000 words? |
 | [release-figures](release-figures.md) | What was measured on the first two releases? |
+| [held-instances](held-instances.md) | Which instance does a cut-off site read? |

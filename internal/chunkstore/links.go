@@ -41,13 +41,19 @@ func (s *Store) fetchFromOwner(ctx context.Context, instance api.Instance, path 
 func (s *Store) fetchOverLink(instance api.Instance, path []string) ([]byte, error) {
 	owner, hash := partition.Realm(instance.Partition), path[len(path)-1]
 	data, err, _ := s.fetchGroup.Do(s.disk.resolveInstance(instance, hash), func() (any, error) {
-		response, err := exchangeMessages(newRequest(pb.Operation_OPERATION_UNSPECIFIED, instance, path...), func(message []byte) ([]byte, error) {
+		request, prefix := newRequest(pb.Operation_OPERATION_UNSPECIFIED, instance, path...), s.partialChunks.takePrefix(owner, hash)
+		request.Offset = uint32(len(prefix))
+		response, err := exchangeMessages(request, func(message []byte) ([]byte, error) {
 			response, err := s.config.Links.FetchChunk(s.lifetime, owner, message)
 			if err != nil {
+				s.partialChunks.storePrefix(owner, hash, extendPrefix(prefix, response))
 				return nil, api.AsError(err, api.CodeOwnerUnreachable)
 			}
 			return response, nil
 		})
+		if len(response.Remainder) > 0 {
+			response.Data = append(prefix, response.Remainder...)
+		}
 		if err == nil && (len(response.Data) > api.MaxChunkBytes || chunktree.Hash(response.Data) != hash) {
 			err = api.Errorf(api.CodeInternal, "realm %q has sent chunk %s with another SHA-256 or above %d bytes", owner, hash, api.MaxChunkBytes)
 		}
@@ -78,6 +84,9 @@ func (s *Store) ServeLink(ctx context.Context, remote string, message []byte) []
 			if data, err = s.loadFromRealm(ctx, instance, hash); err != nil {
 				return nil, s.explainReplacement(ctx, instance, err)
 			}
+		}
+		if offset := int(request.Offset); 0 < offset && offset < len(data) {
+			return &pb.Response{Remainder: data[offset:]}, nil
 		}
 		return &pb.Response{Data: data}, nil
 	})

@@ -72,13 +72,18 @@ func (p *prefetcher) findState(input model.Input) *fetchState {
 	return p.states[input.Instance]
 }
 
+// ListUpstreams returns Config.Upstreams.
+func (s *Store) ListUpstreams() []string { return s.config.Upstreams }
+
 func (s *Store) isUpstream(name string) bool {
 	return slices.Contains(s.config.Upstreams, partition.Realm(name))
 }
 
 // isDeclared reports whether the realm fetches the output of the partition name ahead, and keeps it.
 func (s *Store) isDeclared(jobs model.JobSet, name string) bool {
-	return s.isUpstream(name) && (s.config.IsStandby || jobs.DeclaresInput(s.config.Realm, name))
+	return s.isUpstream(name) && (s.config.IsStandby || slices.ContainsFunc(jobs, func(job *model.Job) bool {
+		return job.Spec.MayReadRemoteInput(s.config.Realm, name)
+	}))
 }
 
 // LacksOutput reports whether input is a chunked output of another realm that has not been fetched whole.

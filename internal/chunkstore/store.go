@@ -35,7 +35,7 @@ type Log interface {
 type Links interface {
 	// FindLinkNode returns the node that carries a working link to realm.
 	FindLinkNode(realm string) (node string, found bool)
-	// FetchChunk returns the result of ServeLink in realm, over a link of this node.
+	// FetchChunk returns the result of ServeLink in realm, over a link of this node. With an error, it returns the prefix that has arrived.
 	FetchChunk(ctx context.Context, realm string, request []byte) ([]byte, error)
 	// IsRelayed reports whether realm is mirrored through a third one.
 	IsRelayed(realm string) bool
@@ -72,6 +72,7 @@ type Store struct {
 	silentAt           sync.Map
 	transfers, fetches *semaphore.Weighted
 	fetchGroup         singleflight.Group
+	partialChunks      partialChunks
 	usage              usageTable
 	prefetcher         prefetcher
 }

@@ -10,7 +10,7 @@
 //
 //	ORIGIN/$exports                 the rules, from the leader's configuration
 //	ORIGIN/$exports/REALM/ID        the selections for one subscriber: a realm, from one init or restore to the next
-//	ORIGIN/$grants/REALM/ID/HASH    one event that adds a job or a partition to all later selections
+//	ORIGIN/$grants/REALM/ID/HASH    one event that adds a job, a partition or an output to all later selections
 //	ORIGIN/$reserved                positions for events that are sent late
 //	SERVER/$subscribers/ORIGIN      requests for a first selection, by the origin's nodes or by a relay
 //

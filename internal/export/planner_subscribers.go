@@ -24,7 +24,7 @@ type subscriberState struct {
 	scope         scope
 	policyVersion api.Version
 	scopeFormat   format.Version
-	// needs has the job and partition streams that may lack a grant. It accounts for the catalog
+	// needs has the job, partition and output streams that may lack a grant. It accounts for the catalog
 	// with catalogVersion, and for mirror, the subscriber's own log, up to position examined.
 	needs          map[string]bool
 	catalogVersion api.Version
@@ -215,7 +215,14 @@ func (p *plan) listNewGrants(state *subscriberState) (map[string]api.NewEvent, e
 		return nil, nil
 	}
 	grants := map[string]api.NewEvent{}
-	for _, stream := range slices.Sorted(maps.Keys(state.needs)) {
+	for streams := slices.Sorted(maps.Keys(state.needs)); len(streams) > 0; streams = streams[1:] {
+		stream := streams[0]
+		if output, err := p.findUnselectedOutput(state, stream); err != nil {
+			return grants, err
+		} else if output != "" && !state.needs[output] {
+			state.needs[output] = true
+			streams = append(streams, output)
+		}
 		grantStream := p.own.formatGrantStream(state.name, stream)
 		isGranted, err := p.own.hasStream(grantStream, p.own.End)
 		if isGranted {
@@ -232,12 +239,37 @@ func (p *plan) listNewGrants(state *subscriberState) (map[string]api.NewEvent, e
 		// Its backfill would never end, and later grants would wait for it. It stays in needs, in case the objects are copied back.
 		// A first selection gets the lost events of a job from the checkpoint, but not the outputs of a partition.
 		kind, _ := p.own.splitBuildStream(stream)
-		if (state.current != nil || kind == model.KindPartition) && !granted.Seal && p.own.updateLostStream(stream, p.own.End) {
+		if (state.current != nil || kind == model.KindPartition || kind == model.KindOutput) && !granted.Seal && p.own.updateLostStream(stream, p.own.End) {
 			continue
 		}
 		grants[grantStream] = granted
 	}
 	return grants, nil
+}
+
+// findUnselectedOutput returns the output of the instance that the partition with stream keeps in use during a
+// rebuild, unless the subscriber gets it already, or else "". A grant of the partition selects only later outputs.
+func (p *plan) findUnselectedOutput(state *subscriberState, stream string) (string, error) {
+	kind, path := p.own.splitBuildStream(stream)
+	if kind != model.KindPartition || p.own.Format < format.V4 || state.scope.hasStream(stream) {
+		return "", nil
+	}
+	reader, name := p.own.newReader(p.own.End), p.own.realm+"/"+path
+	head, err := reader.ReadPartition(name)
+	if err != nil || head.IsInstance(head.RunID) {
+		return "", model.IgnoreLost(err)
+	}
+	instance, err := reader.ReadInstance(name, head)
+	if err != nil || instance.Output == nil || instance.Output.URI != "" {
+		return "", err
+	}
+	output := model.KindOutput.Stream(p.own.realm, instance.RunID)
+	if state.current != nil {
+		if isSelected, err := state.current.selects(output); isSelected || err != nil {
+			return "", err
+		}
+	}
+	return output, nil
 }
 
 // addSubscriber adds the first selection of request, or starts to plan it.
@@ -331,6 +363,12 @@ func (s *subscriberState) markExamined(next *selection, grants map[string]api.Ne
 }
 
 func (p *plan) addSelection(state *subscriberState, expected api.Version, next *selection, grants map[string]api.NewEvent) {
+	next.sendsGrantedOutput = next.Backfill != nil && state.current != nil && state.current.sendsGrantedOutput && state.current.Backfill != nil
+	for stream := range state.needs {
+		if kind, _ := p.own.splitBuildStream(stream); kind == model.KindOutput && grants[p.own.formatGrantStream(state.name, stream)].Type != "" {
+			next.sendsGrantedOutput = true
+		}
+	}
 	for _, stream := range slices.Sorted(maps.Keys(grants)) {
 		p.addRecord(stream, api.NoStream, grants[stream])
 	}
@@ -338,6 +376,7 @@ func (p *plan) addSelection(state *subscriberState, expected api.Version, next *
 		next.Backfill.FirstSlot, p.slotCount = p.firstSlot, max(p.slotCount, next.Backfill.SlotCount)
 	}
 	next.redactsRecords = p.needsRedactedRecords(&next.scope)
+	next.sendsGrantedOutput = next.sendsGrantedOutput && next.redactsRecords
 	p.addRecord(p.own.formatSelectionStream(state.name), expected, api.NewEvent{Type: "StreamsSelected", Data: next.encode()})
 }
 

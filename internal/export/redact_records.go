@@ -3,8 +3,6 @@ package export
 import (
 	"bytes"
 	"cmp"
-	"crypto/sha256"
-	"encoding/hex"
 	"encoding/json"
 	"strconv"
 	"strings"
@@ -43,7 +41,7 @@ func (s *selection) redactRecord(stored *api.Event) (err error) {
 		names := decodeField[[]string](fields, key)
 		for index, name := range names {
 			if isHidden(name) {
-				names[index] = s.log.realm + "/" + formatHiddenName(decodeField[string](fields, "run_id")+key+strconv.Itoa(index))
+				names[index] = s.log.realm + "/" + partition.FormatHiddenPath(decodeField[string](fields, "run_id")+key+strconv.Itoa(index))
 			}
 		}
 		replaceList(fields, key, names)
@@ -64,16 +62,11 @@ func (s *selection) showsPartition(name string) (bool, error) {
 
 // hideInstance keeps a run ID of the origin, as redactInvalidation does. That of a third realm would name that realm.
 func (s *selection) hideInstance(runID string) object {
-	name := formatHiddenName(runID)
+	name := partition.FormatHiddenPath(runID)
 	if model.RunRealm(runID) != s.log.realm {
 		runID = model.NewRunID(s.log.realm, name)
 	}
 	return object{"partition": model.Encode(s.log.realm + "/" + name), "run_id": model.Encode(runID)}
-}
-
-func formatHiddenName(seed string) string {
-	digest := sha256.Sum256([]byte(seed))
-	return "hidden-" + hex.EncodeToString(digest[:16])
 }
 
 // replaceList sets the field key, or removes it if list is empty.

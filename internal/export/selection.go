@@ -37,6 +37,8 @@ type selection struct {
 
 	// redactsRecords is true if the records of partitions are sent without their hidden inputs. It needs format version 3.
 	redactsRecords bool
+	// sendsGrantedOutput is true if the selection or its backfill sends an output that has a grant of its own. It needs format version 4.
+	sendsGrantedOutput bool
 
 	log        *Log
 	subscriber subscriber
@@ -44,22 +46,28 @@ type selection struct {
 	position   api.Position
 }
 
-// encode wraps a selection with redactsRecords in an array. A node of format version 2 cannot decode that, so it refuses
-// to send a copy that would differ from that of other nodes. The subscriber gets it unwrapped, and may have any version.
+// encode wraps a selection in an array for redactsRecords, and in a second one for sendsGrantedOutput. A node of an earlier format version
+// cannot decode that, so it refuses to send a copy that would differ from that of other nodes. The subscriber gets it unwrapped, and may have any version.
 func (s *selection) encode() []byte {
-	if s.redactsRecords {
+	switch {
+	case s.sendsGrantedOutput:
+		return model.Encode([][]*selection{{s}})
+	case s.redactsRecords:
 		return model.Encode([]*selection{s})
 	}
 	return model.Encode(s)
 }
 
-// unwrapSelection returns the object in a result of selection.encode.
-func unwrapSelection(data []byte) (_ []byte, isWrapped bool) {
-	var wrapped []json.RawMessage
-	if json.Unmarshal(data, &wrapped) != nil || len(wrapped) != 1 {
-		return data, false
+// unwrapSelection returns the object in a result of selection.encode, and the count of the arrays around it.
+func unwrapSelection(data []byte) (_ []byte, depth int) {
+	for ; depth < 2; depth++ {
+		var wrapped []json.RawMessage
+		if json.Unmarshal(data, &wrapped) != nil || len(wrapped) != 1 {
+			break
+		}
+		data = wrapped[0]
 	}
-	return wrapped[0], true
+	return data, depth
 }
 
 // grant is the data of the event of a grant.
@@ -92,7 +100,9 @@ func (l *Log) readSelection(name subscriber, version api.Version, limit api.Posi
 	if err != nil {
 		return s, err
 	}
-	stored.Data, s.redactsRecords = unwrapSelection(stored.Data)
+	var depth int
+	stored.Data, depth = unwrapSelection(stored.Data)
+	s.redactsRecords, s.sendsGrantedOutput = depth > 0, depth > 1
 	return s, decodeRecord(stored, s)
 }
 
@@ -149,12 +159,22 @@ func (s *selection) matchStream(stream string, streams *scope, grantsEnd api.Pos
 	if streams.hasStream(subject) {
 		return true, nil
 	}
-	granted, found, err := s.log.newReader(s.position).ReadEvent(s.log.formatGrantStream(s.subscriber, subject), 0)
+	position, err := s.findGrantPosition(subject, grantsEnd)
+	if position == 0 || producer == nil {
+		return position > 0, err
+	}
+	if isCurrent, err := s.log.isRunCurrentSince(producer, position); isCurrent || err != nil {
+		return isCurrent, err
+	}
+	position, err = s.findGrantPosition(stream, grantsEnd)
+	return position > 0, err
+}
+
+// findGrantPosition returns 0 if stream has no grant, or an unsealed one after grantsEnd.
+func (s *selection) findGrantPosition(stream string, grantsEnd api.Position) (api.Position, error) {
+	granted, found, err := s.log.newReader(s.position).ReadEvent(s.log.formatGrantStream(s.subscriber, stream), 0)
 	if !found || granted.Position > grantsEnd && !granted.Seal {
-		return false, err
+		return 0, err
 	}
-	if producer == nil {
-		return true, nil
-	}
-	return s.log.isRunCurrentSince(producer, granted.Position)
+	return granted.Position, nil
 }

@@ -172,7 +172,7 @@ func (n *node) openComponents() (err error) {
 		HidesLineage: n.shipper.HidesLineage, AwaitsOutput: n.chunkStore.AwaitsOutput, LacksOutput: n.chunkStore.LacksOutput, VerifyOutput: n.chunkStore.VerifyOutput,
 		FS: &n.environment.disk, Directory: filepath.Join(config.DataDirectory, "builds"), DeclareOrigin: n.shipper.DeclareOrigin,
 		ReadView:            func() orchestrator.StoreView { return n.store.View() },
-		ListAbandonedRanges: n.store.ListAbandonedRanges,
+		ListAbandonedRanges: n.store.ListAbandonedRanges, Upstreams: n.chunkStore.ListUpstreams(),
 	})
 	n.connectDirectory()
 	if err := n.openEnrollment(); err != nil {

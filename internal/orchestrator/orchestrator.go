@@ -40,9 +40,9 @@ type Config struct {
 	Now func() time.Time
 	// GenerateNonce returns the unique part of the IDs of a new scheduler. The default is model.GenerateNonce.
 	GenerateNonce func() string
-	// HeartbeatInterval, LeaseTimeout and TrustedRealms are as in scheduler.Config.
+	// HeartbeatInterval, LeaseTimeout, TrustedRealms and Upstreams are as in scheduler.Config.
 	HeartbeatInterval, LeaseTimeout time.Duration
-	TrustedRealms                   []string
+	TrustedRealms, Upstreams        []string
 	// AreExported and HidesLineage are as in scheduler.Environment.
 	AreExported  func(realm string, partitions []string) (bool, error)
 	HidesLineage func(realms []string, partition string) (bool, error)
@@ -96,7 +96,7 @@ func New(config Config) *Orchestrator {
 
 func (o *Orchestrator) newSchedulerConfig() scheduler.Config {
 	return scheduler.Config{
-		Node: o.config.Node, Nonce: o.config.GenerateNonce(), TrustedRealms: o.config.TrustedRealms,
+		Node: o.config.Node, Nonce: o.config.GenerateNonce(), TrustedRealms: o.config.TrustedRealms, Upstreams: o.config.Upstreams,
 		RedactionKey:      o.config.GenerateNonce() + o.config.GenerateNonce(),
 		HeartbeatInterval: o.config.HeartbeatInterval, LeaseTimeout: o.config.LeaseTimeout,
 	}.WithDefaults()

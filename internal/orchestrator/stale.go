@@ -61,7 +61,7 @@ func (q *query) loadEvaluator(owner string) (*model.Evaluator, error) {
 		}
 	}
 	facts := *q.facts
-	facts.LacksOutput = q.config.LacksOutput
+	facts.LacksOutput, facts.Upstreams = q.config.LacksOutput, q.config.Upstreams
 	facts.ReadUndoneRetirements = sync.OnceValues(q.readUndoneRetirements)
 	facts.FindImport = func(stream string) (cursor model.ImportCursor, err error) {
 		err = q.withState(q.config.Realm, func(state *model.State) { cursor = state.Imports[stream] })

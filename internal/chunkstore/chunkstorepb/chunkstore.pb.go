@@ -86,12 +86,14 @@ func (Operation) EnumDescriptor() ([]byte, []int) {
 
 // Request is a call to a peer. Over a link it has no operation, and hashes is the path of a chunk.
 type Request struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Operation     Operation              `protobuf:"varint,1,opt,name=operation,proto3,enum=realmlog.chunkstore.Operation" json:"operation,omitempty"`
-	Partition     string                 `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
-	RunId         string                 `protobuf:"bytes,3,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
-	Hashes        []string               `protobuf:"bytes,4,rep,name=hashes,proto3" json:"hashes,omitempty"`
-	Data          []byte                 `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Operation Operation              `protobuf:"varint,1,opt,name=operation,proto3,enum=realmlog.chunkstore.Operation" json:"operation,omitempty"`
+	Partition string                 `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
+	RunId     string                 `protobuf:"bytes,3,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	Hashes    []string               `protobuf:"bytes,4,rep,name=hashes,proto3" json:"hashes,omitempty"`
+	Data      []byte                 `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
+	// Over a link, the count of leading bytes of the chunk that the requester has.
+	Offset        uint32 `protobuf:"varint,6,opt,name=offset,proto3" json:"offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -161,12 +163,21 @@ func (x *Request) GetData() []byte {
 	return nil
 }
 
+func (x *Request) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
 type Response struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
-	Hashes        []string               `protobuf:"bytes,2,rep,name=hashes,proto3" json:"hashes,omitempty"`
-	ErrorCode     string                 `protobuf:"bytes,3,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
-	ErrorMessage  string                 `protobuf:"bytes,4,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Data         []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	Hashes       []string               `protobuf:"bytes,2,rep,name=hashes,proto3" json:"hashes,omitempty"`
+	ErrorCode    string                 `protobuf:"bytes,3,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
+	ErrorMessage string                 `protobuf:"bytes,4,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
+	// Replaces data if the request has an offset, which an earlier release ignores: the bytes from there on.
+	Remainder     []byte `protobuf:"bytes,5,opt,name=remainder,proto3" json:"remainder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -229,23 +240,32 @@ func (x *Response) GetErrorMessage() string {
 	return ""
 }
 
+func (x *Response) GetRemainder() []byte {
+	if x != nil {
+		return x.Remainder
+	}
+	return nil
+}
+
 var File_chunkstore_proto protoreflect.FileDescriptor
 
 const file_chunkstore_proto_rawDesc = "" +
 	"\n" +
-	"\x10chunkstore.proto\x12\x13realmlog.chunkstore\"\xa8\x01\n" +
+	"\x10chunkstore.proto\x12\x13realmlog.chunkstore\"\xc0\x01\n" +
 	"\aRequest\x12<\n" +
 	"\toperation\x18\x01 \x01(\x0e2\x1e.realmlog.chunkstore.OperationR\toperation\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12\x15\n" +
 	"\x06run_id\x18\x03 \x01(\tR\x05runId\x12\x16\n" +
 	"\x06hashes\x18\x04 \x03(\tR\x06hashes\x12\x12\n" +
-	"\x04data\x18\x05 \x01(\fR\x04data\"z\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\x12\x16\n" +
+	"\x06offset\x18\x06 \x01(\rR\x06offset\"\x98\x01\n" +
 	"\bResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x16\n" +
 	"\x06hashes\x18\x02 \x03(\tR\x06hashes\x12\x1d\n" +
 	"\n" +
 	"error_code\x18\x03 \x01(\tR\terrorCode\x12#\n" +
-	"\rerror_message\x18\x04 \x01(\tR\ferrorMessage*\x9c\x01\n" +
+	"\rerror_message\x18\x04 \x01(\tR\ferrorMessage\x12\x1c\n" +
+	"\tremainder\x18\x05 \x01(\fR\tremainder*\x9c\x01\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eOPERATION_LOAD\x10\x01\x12\x13\n" +

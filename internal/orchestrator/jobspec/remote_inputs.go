@@ -12,7 +12,8 @@ import (
 type remoteInput struct {
 	// realmPattern is empty if template matches REALM/PATH, and otherwise template matches PATH.
 	realmPattern string
-	template     partition.Template
+	// template is for grants. In readTemplate, a variable that is not a time has any value but the name of another realm of the job.
+	template, readTemplate partition.Template
 }
 
 // A value with a year outside these bounds is taken for a number.
@@ -85,22 +86,45 @@ func (s *Spec) compileRemoteInputs() {
 		if hasRealmPattern(input) {
 			realmPattern, text = api.SplitStream(text)
 		}
-		if template, err := partition.CompileTemplate(text, s.listTimeVariables(text)); isRemote && err == nil {
-			s.remoteInputs = append(s.remoteInputs, remoteInput{realmPattern, template})
+		template, err := partition.CompileTemplate(text, s.listTimeVariables(text))
+		readTemplate, readErr := partition.CompileTemplate(text, s.listReadVariables(text))
+		if isRemote && err == nil && readErr == nil {
+			s.remoteInputs = append(s.remoteInputs, remoteInput{realmPattern, template, readTemplate})
 		}
 	}
+}
+
+// listReadVariables returns the variables of remoteInput.readTemplate. Template.Matches exempts the name of the reader.
+func (s *Spec) listReadVariables(template string) (variables []partition.TimeVariable) {
+	realms := slices.DeleteFunc(slices.Clone(s.Job.Realms), func(pattern string) bool { return pattern == api.AllRealms })
+	for _, name := range partition.ListReferences(template) {
+		variables = append(variables, partition.TimeVariable{Name: name, Expression: "[^/]+", IsValid: func(value string) bool { return !api.MatchRealm(realms, value) }})
+	}
+	return variables
 }
 
 // DeclaresRemoteInput reports whether an input that starts with "@" entitles the realm reader to the partition name.
 // The reader chooses the values of the variables, so only a valid time or its own name counts: any other value could
 // select a partition that is meant for another realm.
 func (s *Spec) DeclaresRemoteInput(reader, name string) bool {
+	return s.matchRemoteInputs(name, func(input remoteInput, path string) bool { return input.template.Matches(reader, path) })
+}
+
+// MayReadRemoteInput reports whether a run of the realm reader is expected to have the partition name as a declared input. It grants nothing.
+func (s *Spec) MayReadRemoteInput(reader, name string) bool {
+	return s.matchRemoteInputs(name, func(input remoteInput, path string) bool {
+		return input.template.Matches(reader, path) || input.readTemplate.Matches(reader, path)
+	})
+}
+
+// matchRemoteInputs calls matchPath with each input for the realm of name, and with the part of name that its templates describe.
+func (s *Spec) matchRemoteInputs(name string, matchPath func(input remoteInput, path string) bool) bool {
 	s.remoteInputsOnce.Do(s.compileRemoteInputs)
 	realm, path := api.SplitStream(name)
 	return slices.ContainsFunc(s.remoteInputs, func(input remoteInput) bool {
 		if input.realmPattern == "" {
-			return input.template.Matches(reader, name)
+			return matchPath(input, name)
 		}
-		return api.MatchRealm([]string{input.realmPattern}, realm) && input.template.Matches(reader, path)
+		return api.MatchRealm([]string{input.realmPattern}, realm) && matchPath(input, path)
 	})
 }

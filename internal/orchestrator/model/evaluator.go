@@ -26,6 +26,10 @@ type Facts struct {
 	FindLateEvent func(job *Job, values map[string]string, start, end api.Position) (string, error)
 	// LacksOutput reports whether the realm has yet to fetch the chunks of input. Nil means never.
 	LacksOutput func(input Input) bool
+	// IsUndelivered is LacksOutput while the owner of input is unresponsive. Nil means never.
+	IsUndelivered func(input Input) bool
+	// Upstreams are the realms that are mirrored over an uplink.
+	Upstreams   []string
 	DefinedJobs JobSet
 	taints      *openTaints
 }
@@ -266,6 +270,9 @@ func (e *Evaluator) addInputs(verdict *Verdict, consumer *partitionNode, inputs 
 		}
 		if err == nil && inputVerdict.isSuperseded && !inputVerdict.IsInvalid && !skipsStaleness && !consumer.isDetached && realm != owner {
 			inputVerdict, err = e.excludeCyclicSuccessor(inputVerdict, node.name, consumer.name)
+		}
+		if err == nil && inputVerdict.isSuperseded && !inputVerdict.IsInvalid && realm == e.facts.Realm && realm != owner {
+			inputVerdict, err = e.excludeUndeliveredSuccessor(inputVerdict, node, inputs[index].RunID)
 		}
 		if err != nil {
 			return err

@@ -1,6 +1,7 @@
 package model_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -58,4 +59,19 @@ func TestPartitionWhoseLineageCannotBeReadIsNotUsable(t *testing.T) {
 	status, err := model.NewEvaluator(model.NewState("site").NewFacts(), reader, 100).EvaluatePartition("hq/model")
 	require.True(t, model.IsUnreadable(err), err)
 	require.False(t, status.IsUsable())
+}
+
+func TestRedactedInputStaysHiddenOnceItsNameIsWithinTheExports(t *testing.T) {
+	record := model.PartitionRecord{RunID: "hq.2", Inputs: []api.Instance{{Partition: "hq/hidden-" + strings.Repeat("0", 32), RunID: "hq.1"}}}
+	reader := func(request api.ReadStreamRequest) (api.StreamPage, error) {
+		if request.Stream != model.PartitionStream("hq/model") {
+			return api.StreamPage{LastVersion: api.NoStream}, nil
+		}
+		return api.StreamPage{Events: []api.Event{{NewEvent: api.NewEvent{Type: model.TypePartitionBuilt, Data: model.Encode(record)}}}}, nil
+	}
+	status, err := model.NewEvaluator(model.NewState("site").NewFacts(), reader, 100).EvaluatePartition("hq/model")
+	require.NoError(t, err)
+	require.True(t, status.IsUsable())
+	require.Equal(t, []string{"hq"}, status.HiddenRealms)
+	require.False(t, status.HasUnmirroredInput, "no mirror will ever deliver it")
 }

@@ -27,7 +27,11 @@ func (e *Evaluator) findTraceJob(node *partitionNode, trace PartitionHead) (job 
 }
 
 // hasUnknownCauses reports whether trace, which is of another realm, can be stale or invalid although no mirror shows a cause.
+// For an upstream realm, the causes include the taints and job changes that its mirror has yet to receive.
 func (e *Evaluator) hasUnknownCauses(node *partitionNode, trace PartitionHead) bool {
+	if slices.Contains(e.facts.Upstreams, partition.Realm(node.name)) {
+		return true
+	}
 	job, _ := e.findTraceJob(node, trace)
 	return job == nil || len(job.Spec.Sources) > 0 || node.hasHiddenMarks || slices.ContainsFunc(trace.Inputs, func(input api.Instance) bool {
 		realm := partition.Realm(input.Partition)

@@ -196,6 +196,10 @@ func (c *recordCache) readNode(name string) (*partitionNode, error) {
 	}
 	records, err := c.reader.readPartitionRecords(name, c.mayHaveMark(name))
 	c.Budget -= 1 + len(records.instance.Inputs)/inputsPerRead
+	if owner := partition.Realm(name); err == nil && records.head.Version == api.NoStream && owner != c.localRealm && partition.IsHidden(name) {
+		// A wider export covers the name, but does not change the records that were redacted before it.
+		err = api.Errorf(api.CodePermissionDenied, "%s is the redacted name of a partition of realm %q", name, owner)
+	}
 	if IsUnreadable(err) {
 		records = partitionRecords{readErr: err, head: PartitionHead{Version: api.NoStream}}
 		c.unreadableNodes = append(c.unreadableNodes, node)

@@ -1,20 +1,25 @@
 package model
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
 	"slices"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/orchestrator/jobspec"
 )
 
 // JobAbsenceTimeout is how long a SourceGap, or the rebuild of a partition without a job, waits for that job to be applied again or under another name.
 const JobAbsenceTimeout = 7 * 24 * time.Hour
 
-// SourceGap is an interval in which no job with the pattern Partition had a source with the literal Prefix.
+// SourceGap is an interval in which no job with the pattern Partition had a certain source with the literal Prefix.
 // The search for late events examines it once such a job returns.
 type SourceGap struct {
 	Partition string `json:"partition"`
 	Prefix    string `json:"prefix"`
+	// SourceDigest is the result of hashSource. It is empty in a gap that an earlier release has stored, which concerns any source with Prefix.
+	SourceDigest string `json:"source_digest,omitempty"`
 	// After is the entry that State.SourcePositions had. Last is the position of the job's return, or 0.
 	After api.Position `json:"after"`
 	Last  api.Position `json:"last,omitempty"`
@@ -38,8 +43,11 @@ func (s *State) updateSourceGaps(previous JobSet) {
 	}
 	for _, job := range previous {
 		for _, source := range job.Spec.Sources {
-			gap := SourceGap{Partition: job.Info.Partition, Prefix: source.LiteralPrefix(), After: s.SourcePositions[source.LiteralPrefix()], UnixTime: now.Unix()}
-			isKnown := func(known SourceGap) bool { return known.Partition == gap.Partition && known.Prefix == gap.Prefix }
+			gap := SourceGap{
+				Partition: job.Info.Partition, Prefix: source.LiteralPrefix(), SourceDigest: hashSource(job, source),
+				After: s.SourcePositions[source.LiteralPrefix()], UnixTime: now.Unix(),
+			}
+			isKnown := func(known SourceGap) bool { return known.isOfSource(job, source) }
 			if !s.activeJobs.hasSource(gap) && !slices.ContainsFunc(s.SourceGaps, isKnown) {
 				s.SourceGaps = append(s.SourceGaps, gap)
 			}
@@ -50,10 +58,32 @@ func (s *State) updateSourceGaps(previous JobSet) {
 func (jobs JobSet) hasSource(gap SourceGap) bool {
 	for _, job := range jobs {
 		for _, source := range job.Spec.Sources {
-			if job.Info.Partition == gap.Partition && source.LiteralPrefix() == gap.Prefix {
+			if gap.isOfSource(job, source) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// hashSource covers the keys that decide which partitions an event of source affects.
+func hashSource(job *Job, source *jobspec.Source) string {
+	keys := []any{source.JobSource}
+	if source.TimeField != "" {
+		keys = append(keys, job.Info.Time)
+		if schedule := job.Info.Schedule; schedule != nil {
+			keys = append(keys, schedule.Partition, schedule.TimeZone)
+		}
+	}
+	digest := sha256.Sum256(Encode(keys))
+	return abbreviateHash(hex.EncodeToString(digest[:]))
+}
+
+func (g SourceGap) isOfSource(job *Job, source *jobspec.Source) bool {
+	return job.Info.Partition == g.Partition && source.LiteralPrefix() == g.Prefix && (g.SourceDigest == "" || g.SourceDigest == hashSource(job, source))
+}
+
+// isExaminedBy reports whether the search of examined has covered g. The scheduler of an earlier release records no SourceDigest.
+func (g SourceGap) isExaminedBy(examined SourceGap) bool {
+	return g.Last > 0 && g.Partition == examined.Partition && g.Prefix == examined.Prefix && g.After >= examined.After && g.Last <= examined.Last
 }

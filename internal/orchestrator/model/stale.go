@@ -105,7 +105,7 @@ func (s *State) applyScanEvent(event api.Event) error {
 	return applyData(event, TypeSourcesScanned, func(scanned SourcesScanned) {
 		s.SourceFindings.InvalidTimes = scanned.Findings.InvalidTimes
 		s.SourceFindings.AbandonedRanges = append(s.SourceFindings.AbandonedRanges, scanned.Findings.AbandonedRanges...)
-		s.SourceGaps = slices.DeleteFunc(s.SourceGaps, func(gap SourceGap) bool { return slices.Contains(scanned.Gaps, gap) })
+		s.SourceGaps = slices.DeleteFunc(s.SourceGaps, func(gap SourceGap) bool { return slices.ContainsFunc(scanned.Gaps, gap.isExaminedBy) })
 		for prefix, position := range s.SourcePositions {
 			s.SourcePositions[prefix] = max(position, min(scanned.Positions[prefix], event.Position))
 		}

@@ -18,6 +18,8 @@ type Topology struct {
 	MayHaveFormatV2 []string
 	// Statuses is keyed by mirrored realm.
 	Statuses map[string]api.MirrorStatus
+	// BackloggedLinks has, by realm, the links that have yet to deliver some of the local log.
+	BackloggedLinks map[string]api.LinkStatus
 	// FormatVersion, Clock and Position are those of the local realm.
 	Position      api.Position
 	FormatVersion format.Version
@@ -29,7 +31,11 @@ func NewTopology(status api.Status) Topology {
 	topology := Topology{FormatVersion: format.Version(status.FormatVersion), Clock: status.Clock, Position: status.Position}
 	linked := make(map[string]bool, len(status.Links))
 	hasFormatV3 := make(map[string]bool, len(status.Links))
+	topology.BackloggedLinks = make(map[string]api.LinkStatus)
 	for _, link := range status.Links {
+		if link.Backlog > 0 {
+			topology.BackloggedLinks[link.Realm] = link
+		}
 		linked[link.Realm] = true
 		hasFormatV3[link.Realm] = link.FormatVersion >= int(format.V3)
 	}
@@ -53,14 +59,14 @@ func (t Topology) IsClosed(realm string) bool {
 	return found
 }
 
-// maxContactGap is the longest time between two contacts of a link that has stayed up.
-const maxContactGap = 30 * time.Second
+// MaxContactGap is the longest time between two contacts of a link that has stayed up.
+const MaxContactGap = 30 * time.Second
 
 // IsCutOff reports whether wants do without the rebuilds and confirmations of realm at the realm time now.
 // At format version 2 they wait, because a node of that version would not show that an outcome lacks them.
 func (t Topology) IsCutOff(realm string, now time.Time) bool {
 	lastContact := t.Statuses[realm].LastContact
-	return t.IsClosed(realm) || t.FormatVersion >= format.V3 && (lastContact == nil || now.Sub(*lastContact).Abs() > maxContactGap)
+	return t.IsClosed(realm) || t.FormatVersion >= format.V3 && (lastContact == nil || now.Sub(*lastContact).Abs() > MaxContactGap)
 }
 
 // DescribeClosedRealm returns why nothing waits for realm.

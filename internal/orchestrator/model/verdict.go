@@ -13,7 +13,7 @@ type Staleness uint8
 
 // Kinds of staleness.
 const (
-	// StaleVersion is another version of the job, the lack of a job, or a cycle. No want waits for a rebuild.
+	// StaleVersion is another version of the job, the lack of a job, a cycle, or an undelivered input. No want waits for a rebuild.
 	StaleVersion Staleness = 1 << iota
 	// StaleLate is a late event or input that more may follow. Only a want with NeedsCurrentInstance waits.
 	StaleLate
@@ -38,17 +38,21 @@ type Verdict struct {
 	HiddenRealms []string
 	// HasUnmirroredInput is true if the mirror of one of them has yet to receive that instance, as after a restore of the local realm.
 	HasUnmirroredInput bool
-	// NeedsConfirmation is true if only another realm can evaluate an instance in the lineage: its job has sources or is
-	// unknown here, its records or marks are not exported, or it has an input of a third realm, whose taint can be pending.
+	// NeedsConfirmation is true if only another realm can evaluate an instance in the lineage: that realm is upstream, the job has
+	// sources or is unknown here, its records or marks are not exported, or it has an input of a third realm, whose taint can be pending.
 	NeedsConfirmation bool
 	// HasWithdrawnInput is true if an omitted input in the lineage has had an instance, whose rebuild has failed.
 	HasWithdrawnInput bool
+	// HasUndeliveredInput is true if an input of the trace itself has a successor for which Facts.IsUndelivered holds.
+	HasUndeliveredInput bool
 	// SourceJobs has the keys of the local jobs with sources in the lineage.
 	SourceJobs []string
 	// HasRealmPattern is true if the inputs of a local job in the lineage depend on the retired realms.
 	HasRealmPattern bool
 	// isSuperseded is true if the partition has a later instance, and isRecorded if it records that the trace is invalid.
 	isSuperseded, isRecorded bool
+	// hasUndeliveredSuccessor replaces isSuperseded while the local realm holds no later instance.
+	hasUndeliveredSuccessor bool
 }
 
 func (v *Verdict) addStaleness(staleness Staleness, format string, arguments ...any) {
@@ -71,6 +75,7 @@ func (v *Verdict) addInput(realm, consumer string, input api.Instance, verdict *
 	v.HasUnmirroredInput = v.HasUnmirroredInput || verdict.HasUnmirroredInput
 	v.NeedsConfirmation = v.NeedsConfirmation || verdict.NeedsConfirmation
 	v.HasWithdrawnInput = v.HasWithdrawnInput || verdict.HasWithdrawnInput
+	v.HasUndeliveredInput = v.HasUndeliveredInput || verdict.hasUndeliveredSuccessor
 	v.HasRealmPattern = v.HasRealmPattern || verdict.HasRealmPattern
 	v.PendingRealm = cmp.Or(v.PendingRealm, verdict.PendingRealm)
 	if verdict.isRecorded {
@@ -88,6 +93,8 @@ func (v *Verdict) addInput(realm, consumer string, input api.Instance, verdict *
 	case verdict.isSuperseded:
 		v.addDirectStaleness(StaleDue, "its input %s has been rebuilt", input.Partition)
 		v.Staleness |= verdict.Staleness
+	case verdict.hasUndeliveredSuccessor:
+		v.addStaleness(verdict.Staleness, "its input %s has been rebuilt, but that output has not arrived", input.Partition)
 	case verdict.Staleness != 0:
 		v.addStaleness(verdict.Staleness, "its input %s is stale", input.Partition)
 	}

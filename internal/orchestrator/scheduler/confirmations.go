@@ -94,6 +94,10 @@ func (s *wantScheduler) requestAnswers(v *vertex, inputs []string) {
 	}
 }
 
+func (s *wantScheduler) hasConfirmationTimedOut(requestedAt time.Time) bool {
+	return s.environment.RealmTime.Sub(requestedAt).Abs() >= confirmationTimeout
+}
+
 func (s *wantScheduler) newUnconfirmedResult() confirmationResult {
 	return confirmationResult{position: s.state.Position, isUnconfirmed: true}
 }
@@ -158,7 +162,7 @@ func (c *confirmationSearch) readAnswer(instance api.Instance) (confirmationResu
 		return confirmationResult{position: answer.Position, isUnconfirmed: isUnconfirmed}, err
 	}
 	isUnreachable, err := c.isUnreachable(partition.Realm(instance.Partition))
-	if isUnreachable || request != nil && c.environment.RealmTime.Sub(request.CreatedAt).Abs() >= confirmationTimeout {
+	if isUnreachable || request != nil && c.hasConfirmationTimedOut(request.CreatedAt) {
 		return c.newUnconfirmedResult(), err
 	}
 	c.pendingCount++
@@ -177,8 +181,13 @@ func (s *wantScheduler) satisfyWant(v *vertex, want *model.Want, status *model.S
 	if err != nil || result.isPending() {
 		return false, err
 	}
-	s.endWant(s.addJobDecision(newPartitionKey(v.name)), want, s.describeSuccess(want, status, covered, result))
-	return true, nil
+	batch := s.addJobDecision(newPartitionKey(v.name))
+	s.endWant(batch, want, s.describeSuccess(want, status, covered, result))
+	if job, _ := s.state.ActiveJobs().FindJob(v.name); job == nil && want.IsRepetition() && status.DirectStaleness != 0 {
+		// The entry of State.Stale keeps the obligation to rebuild until the job returns.
+		err = s.markStale(batch, v.name, model.PartitionStale{RunID: status.Instance.RunID, Reason: status.Reason, Immediate: true})
+	}
+	return true, err
 }
 
 // describeOverdueSuccess is describeSuccess with the answers that have arrived.

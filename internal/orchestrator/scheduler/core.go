@@ -19,6 +19,8 @@ type schedulerCore struct {
 	topology    model.Topology
 	// topologyPosition is that of the State when topology was read.
 	topologyPosition api.Position
+	// backlogSamples is keyed by linked realm.
+	backlogSamples map[string]backlogSample
 	// nextPoll is a monotonic time.
 	nextPoll time.Duration
 

@@ -2,8 +2,10 @@ package scheduler
 
 import (
 	"slices"
+	"time"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 	"github.com/kolvana/realmlog/internal/orchestrator/partition"
 )
@@ -13,7 +15,9 @@ import (
 
 // requirement is what a want demands of its partition's instance, and of each input of the run that builds it.
 type requirement struct {
-	position api.Position
+	// position and createdAt are those of the want.
+	position  api.Position
+	createdAt time.Time
 	// needsCurrent is model.Want.NeedsCurrentInstance.
 	needsCurrent bool
 	// confirmedPosition is that of the oldest want with model.Want.NeedsConfirmation, or 0.
@@ -23,7 +27,8 @@ type requirement struct {
 // selectRequirement returns that of the oldest want which needs a current instance, or else of the oldest one.
 func selectRequirement(wants []*model.Want) requirement {
 	index := slices.IndexFunc(wants, (*model.Want).NeedsCurrentInstance)
-	required := requirement{position: wants[max(index, 0)].Position, needsCurrent: index >= 0}
+	selected := wants[max(index, 0)]
+	required := requirement{position: selected.Position, createdAt: selected.CreatedAt, needsCurrent: index >= 0}
 	if index := slices.IndexFunc(wants, (*model.Want).NeedsConfirmation); index >= 0 {
 		required.confirmedPosition = wants[index].Position
 	}
@@ -122,7 +127,7 @@ func (s *wantScheduler) isUnreachable(owner string) (bool, error) {
 	if owner == s.state.Realm {
 		return false, nil
 	}
-	if s.topology.IsCutOff(owner, s.environment.RealmTime) {
+	if s.isUnresponsive(owner) {
 		return true, nil
 	}
 	_, err := s.topology.CheckDelivery(s.environment.Reader, s.state.Realm, owner)
@@ -179,7 +184,10 @@ func (s *wantScheduler) awaitsOutdatedInput(v *vertex, target *model.Target, inp
 // the search for late events or an unconfirmed taint. The next pass of the search, or the next poll, examines it again.
 func (s *wantScheduler) awaitsPolledFacts(name string, verdict *model.Verdict, covered coverage, required requirement) bool {
 	realm, taintPosition := s.lineage.FindUnconfirmedTaint(*verdict)
-	awaitsConfirmation := required.needsCurrent && realm != "" && taintPosition < required.position && !s.topology.IsCutOff(realm, s.environment.RealmTime)
+	awaitsConfirmation := required.needsCurrent && realm != "" && taintPosition < required.position && !s.isUnresponsive(realm)
+	if s.topology.FormatVersion >= format.V3 && s.hasConfirmationTimedOut(required.createdAt) {
+		awaitsConfirmation = false
+	}
 	if covered.meets(required) && !awaitsConfirmation {
 		return false
 	}

@@ -3,12 +3,16 @@ package scheduler
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 	"github.com/kolvana/realmlog/internal/orchestrator/partition"
 )
+
+// inputPollDelayPerVertex keeps the polls of requested inputs within a few percent of a core, however many there are.
+const inputPollDelayPerVertex = time.Millisecond
 
 // awaitInputs makes parent wait for its missing inputs, or fails its wants if one can never be built.
 func (s *wantScheduler) awaitInputs(parent *vertex, target *model.Target, missing []string) error {
@@ -133,20 +137,36 @@ func (s *wantScheduler) updateDemand(v *vertex, target *model.Target) (isNeeded 
 // resolveInput tells the waiters of input that it is usable or has failed, or else makes sure that it has a want.
 func (s *wantScheduler) resolveInput(input *vertex) error {
 	wants, isLocal := s.state.InputWants(input.name), partition.Realm(input.name) == s.state.Realm
-	if !isLocal && len(wants) > 0 {
-		return s.requestRemoteInput(input, wants)
+	isRequested := !isLocal && len(wants) > 0
+	if isRequested {
+		// The instance can arrive long before the answer, and no event of this realm says so.
+		pollInterval := max(inputPollInterval, time.Duration(len(s.vertices))*inputPollDelayPerVertex)
+		s.timers.putUnlessLater(input.name, s.environment.RealmTime.Add(pollInterval))
+		if !s.isUnresponsive(partition.Realm(input.name)) && !s.hasConfirmationTimedOut(wants[0].CreatedAt) {
+			return s.requestRemoteInput(input, wants)
+		}
 	}
 	s.lineage.refreshMirrors(0)
 	status, err := s.lineage.EvaluatePartition(input.name)
 	if err != nil && !model.IsUnreadable(err) {
 		return err
 	}
-	if isUnknown := api.CodeOf(err) == api.CodeUnknownRealm; status.IsUsable() || isUnknown {
+	isUsable := status.IsUsable() || api.CodeOf(err) == api.CodeUnknownRealm
+	if !isLocal && status.Head.IsFinalFailure() {
+		held, err := s.readInputInstance(input.name)
+		if err != nil {
+			return err
+		}
+		isUsable = held.State == api.PartitionBuilt
+	}
+	if isUsable {
 		if err := s.releaseWaiters(input, &status); err != nil {
 			return err
 		}
 	}
 	switch {
+	case isRequested && len(input.waiters) > 0:
+		return s.requestRemoteInput(input, wants)
 	case len(input.waiters) == 0 || len(wants) > 0:
 	case !isLocal && status.HasInstance() && status.IsInvalid && s.isAnsweredBy(input, status.Instance.RunID):
 		// Its owner has yet to learn that the instance is invalid, and would give the same answer again.

@@ -54,6 +54,9 @@ func (s *wantScheduler) classifyUse(want *model.Want, status *model.Status) (ins
 	if s.awaitsPolledFacts(want.Partition, &status.Verdict, covered, required) {
 		return useAfterPoll, covered, nil
 	}
+	if isAwaited, err := s.awaitsUndeliveredInput(want, status); isAwaited || err != nil {
+		return useAfterPoll, covered, err
+	}
 	return useNow, covered, nil
 }
 
@@ -150,6 +153,9 @@ func (s *wantScheduler) awaitStaleInputs(v *vertex, target *model.Target, status
 		return err
 	}
 	oldest := wants[slices.IndexFunc(wants, func(want *model.Want) bool { return want.Position == v.required.position })]
+	if isAwaited, err := s.awaitsUndeliveredInput(oldest, status); isAwaited || err != nil {
+		return err
+	}
 	_, err = s.satisfyWant(v, oldest, status, covered)
 	return err
 }

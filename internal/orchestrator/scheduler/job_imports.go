@@ -9,7 +9,11 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
+	"github.com/kolvana/realmlog/internal/orchestrator/partition"
 )
+
+// inputGrantTimeout is the time after which a publisher whose mirror is complete is known not to export an input, as after the loss of an archive.
+const inputGrantTimeout = time.Minute
 
 func (s *importScheduler) isTrusted(origin string) bool {
 	return origin == s.state.Realm || api.MatchRealm(s.config.TrustedRealms, origin)
@@ -108,6 +112,9 @@ func (s *importScheduler) listJobChanges(origin string, catalogEvent api.Event) 
 			err = s.checkCodeArrival(&job.Info)
 		}
 		if err == nil && current != nil {
+			err = s.checkInputArrival(current, job, catalogEvent)
+		}
+		if err == nil && current != nil {
 			err = s.checkMissedTicks(current, &model.Job{Key: jobKey, Info: job.Info})
 		}
 		changes[jobKey] = api.NewEvent{Type: model.TypeJobImported, Data: model.Encode(job.Info)}
@@ -139,6 +146,31 @@ func (s *importScheduler) checkCodeArrival(job *api.JobInfo) error {
 		err = api.Errorf(api.CodePermissionDenied, "stream %q has not been exported yet", stream)
 	}
 	return err
+}
+
+// checkInputArrival delays the import of next, as checkCodeArrival does, until the realm holds the constant inputs that next adds to current.
+// An input that the publisher has not built delays nothing. Nor does one that it has not exported within inputGrantTimeout of catalogEvent.
+func (s *importScheduler) checkInputArrival(current, next *model.Job, catalogEvent api.Event) error {
+	origin, previousInputs := next.Info.Realm, current.Spec.ListConstantInputs(s.state.Realm)
+	mirror := s.topology.Statuses[origin]
+	isGrantOverdue := mirror.LastContact != nil && mirror.Position >= mirror.SourcePosition && mirror.LastContact.Sub(catalogEvent.Time) > inputGrantTimeout
+	for _, name := range next.Spec.ListConstantInputs(s.state.Realm) {
+		if partition.Realm(name) != origin || slices.Contains(previousInputs, name) {
+			continue
+		}
+		head, err := s.environment.Reader.ReadPartition(name)
+		if err == nil {
+			head, err = s.environment.Reader.ReadInstance(name, head)
+		}
+		if model.IsNotExported(err) && !isGrantOverdue || err != nil && !model.IsUnreadable(err) {
+			return err
+		}
+		input := model.Input{Instance: api.Instance{Partition: name, RunID: head.RunID}, Output: head.Output}
+		if s.environment.AwaitsOutput != nil && s.environment.AwaitsOutput(input) {
+			return api.Errorf(api.CodePermissionDenied, "the output of %s, a new input of job %q, has not arrived yet", name, next.Info.Name)
+		}
+	}
+	return nil
 }
 
 // checkMissedTicks delays the import of next, as checkCodeArrival does, while the schedule that it replaces has ticks to fire.

@@ -26,7 +26,8 @@ type lineageTracker struct {
 	*model.Evaluator
 	core        *schedulerCore
 	retirements retirementRecorder
-	// hasOutdatedFacts is true after a change of the taints, the jobs or the retirements.
+	deliveries  *deliveryTracker
+	// hasOutdatedFacts is true after a change of the taints, the jobs, the retirements or the deliveries.
 	hasOutdatedFacts bool
 	// changeRequests continue, by origin, the read of the changes of its partitions.
 	changeRequests map[string]api.ReadEventsRequest
@@ -175,6 +176,8 @@ func (l *lineageTracker) newFacts() model.Facts {
 		return l.core.state.LastStalePosition > 0 || partition.Realm(name) != l.core.state.Realm
 	}
 	facts.LacksOutput = l.core.demandOutput
+	l.deliveries = newDeliveryTracker(l.core)
+	facts.IsUndelivered, facts.Upstreams = l.deliveries.isUndelivered, l.core.config.Upstreams
 	facts.ReadUndoneRetirements = l.retirements.getUndone
 	facts.FindImport = func(stream string) (model.ImportCursor, error) { return l.core.state.Imports[stream], nil }
 	return facts

@@ -43,6 +43,8 @@ type Config struct {
 	HeartbeatInterval, LeaseTimeout time.Duration
 	// TrustedRealms are path.Match patterns of the realms whose jobs are imported.
 	TrustedRealms []string
+	// Upstreams is as in model.Facts.
+	Upstreams []string
 }
 
 // WithDefaults returns the configuration with both durations set. If only one
@@ -200,6 +202,7 @@ func (s *Scheduler) planRound() {
 	changesJobs := s.imports.planImports(isPollDue)
 	if isPollDue {
 		s.lineage.refreshedPosition = 0
+		s.lineage.hasOutdatedFacts = s.lineage.hasOutdatedFacts || s.lineage.deliveries.hasChanged()
 		s.ticks.planSchedules()
 		s.publishQuarantines()
 		s.publishOpenItems()
@@ -311,4 +314,5 @@ func (s *Scheduler) setTopology(topology model.Topology) {
 	}
 	s.topology = topology
 	s.topologyPosition = s.state.Position
+	s.sampleLinkBacklogs()
 }

@@ -25,6 +25,8 @@ type candidate struct {
 	replacedInputs   []api.Instance
 	// hasStaleFailure is true if the last run has failed its wants, and its sources or inputs have changed since.
 	hasStaleFailure bool
+	// hasSubstituteInput is the result of wantScheduler.hasSubstituteInput.
+	hasSubstituteInput bool
 }
 
 // evaluatePartition makes the decisions that a partition needs before it can run. It returns nil unless there are none.
@@ -267,7 +269,14 @@ func (s *wantScheduler) prepareRun(v *vertex, target *model.Target, status *mode
 	if s.awaitsOutputs(v.name, ready.Inputs) {
 		return nil, nil
 	}
-	ready.trace = model.Trace{SourcePosition: max(covered.currentUntil, 1), HasStaleInputs: covered.isStale}
+	if ready.hasSubstituteInput, err = s.hasSubstituteInput(ready.Inputs); err != nil {
+		return nil, err
+	}
+	if ready.hasSubstituteInput && isRepeatedFailure(target, status) {
+		s.lineage.blocked.push(newPartitionKey(v.name))
+		return nil, nil
+	}
+	ready.trace = model.Trace{SourcePosition: max(covered.currentUntil, 1), HasStaleInputs: covered.isStale || ready.hasSubstituteInput}
 	if built := status.Instance; built.RunID != "" {
 		ready.trace.Replaces = &model.InstanceRecord{Instance: api.Instance{Partition: v.name, RunID: built.RunID}, Version: built.Version}
 		ready.replacedInputs = built.Inputs
@@ -278,8 +287,14 @@ func (s *wantScheduler) prepareRun(v *vertex, target *model.Target, status *mode
 	return ready, err
 }
 
+// isRepeatedFailure reports whether only rebuilds need the partition with status, and its last failure has the trace that a run would have.
+func isRepeatedFailure(target *model.Target, status *model.Status) bool {
+	hasOtherWant := slices.ContainsFunc(target.Wants, func(want *model.Want) bool { return want.Source != model.SourceStale })
+	return !hasOtherWant && status.Head.IsFinalFailure() && status.DirectStaleness < model.StaleLate
+}
+
 func (s *wantScheduler) resolveRun(name string, status *model.Status, discoveredInputs []string) (model.Resolution, error) {
-	resolution, err := s.state.ActiveJobs().ResolveRun(s.lineage.ReadUsableInstance, name, status.Head, discoveredInputs, s.state.DefinedJobs(), s.matchRealms)
+	resolution, err := s.state.ActiveJobs().ResolveRun(s.readInputInstance, name, status.Head, discoveredInputs, s.state.DefinedJobs(), s.matchRealms)
 	s.budget -= len(resolution.Inputs) + len(resolution.Missing)
 	return resolution, err
 }
@@ -413,6 +428,10 @@ func (s *wantScheduler) scheduleRun(name string, ready *candidate, worker *model
 	batch.Require(model.KindWorker.Stream(s.state.Realm, worker.Name), worker.Version)
 	batch.Require(s.state.NameCancelStream(), s.state.CancelVersion)
 	s.requestOmittedInputs(batch, inputWants)
+	if ready.hasSubstituteInput {
+		// The replacement of that input precedes the run, so no later event would request the rebuild.
+		createRebuildWant(batch, s.generateID(), model.WantCreated{Partition: name, Source: model.SourceStale})
+	}
 	s.resumeFailedWant(batch, name, ready.hasStaleFailure, run.Tick)
 	if len(run.Inputs) > 0 {
 		s.ancestors.queuePartition(name)

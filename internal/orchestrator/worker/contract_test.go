@@ -102,6 +102,7 @@ func TestFailureNamesItsCause(t *testing.T) {
 		"traversal": {`echo '{"missing": ["site/../x"]}' > "$REALMLOG_RESULT"`, model.ReasonInvalidResult, `".."`},
 		"repeated":  {`echo '{"missing": ["site/given"]}' > "$REALMLOG_RESULT"`, model.ReasonInvalidResult, "repeat forever"},
 		"fifo":      {`mkfifo "$REALMLOG_OUTPUT"`, model.ReasonInvalidResult, "regular file"},
+		"extension": {`echo rows > "$REALMLOG_OUTPUT.zip"`, model.ReasonInvalidResult, "realmlog-output.zip"},
 	} {
 		f.startJob(name, test.script, setInputs("given"))
 		run := f.awaitRun(name)

@@ -9,8 +9,10 @@ import (
 	"io/fs"
 	"net/url"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/kolvana/realmlog/api"
@@ -59,7 +61,25 @@ func (w *workspace) readResult(status syscall.WaitStatus, chunks chunkTransfer) 
 	return result
 }
 
+// checkOutputName refuses a file that a library has written in place of the output, by adding an extension to its path.
+func (w *workspace) checkOutputName() error {
+	path := w.resolvePath(outputFileName)
+	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	entries, _ := os.ReadDir(filepath.Dir(path)) // checkDirectory reports an unreadable directory.
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), filepath.Base(path)+".") {
+			return fmt.Errorf("it does not exist, but %q does; rename that to the exact path in REALMLOG_OUTPUT, or delete it", entry.Name())
+		}
+	}
+	return nil
+}
+
 func (w *workspace) readOutput(result *jobResult, chunks chunkTransfer) error {
+	if err := w.checkOutputName(); err != nil && result.Output == nil {
+		return err
+	}
 	if info, err := os.Stat(w.resolvePath(outputFileName)); err == nil && info.IsDir() && result.Output == nil {
 		if result.Output, err = chunks.uploadDirectory(w.resolvePath(outputFileName)); errors.Is(err, errNoChunkStore) {
 			return fmt.Errorf("it must be a regular file, because %w", err)

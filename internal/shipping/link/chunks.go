@@ -84,7 +84,7 @@ func (w *chunkWindow) release(delay, roundTrip time.Duration) {
 	}
 }
 
-// FetchChunk returns the result of the other end's AnswerChunk.
+// FetchChunk returns the result of the other end's AnswerChunk. With an error, it returns the prefix that has arrived.
 func (l *Link) FetchChunk(ctx context.Context, request []byte) ([]byte, error) {
 	if l.Format < format.V3 {
 		return nil, api.Errorf(api.CodeFailedPrecondition, "large outputs cross a link from format version %d, but the link to realm %q has version %d", format.V3, l.ID.Realm, l.Format)
@@ -108,9 +108,11 @@ func (l *Link) FetchChunk(ctx context.Context, request []byte) ([]byte, error) {
 		return nil, fmt.Errorf("the answer has %d bytes; the limit is %d", length, maxChunkAnswerBytes)
 	}
 	answer := make([]byte, length)
+	receivedBytes := 0
 	for piece := range slices.Chunk(answer, chunkPieceBytes) {
-		if _, err := io.ReadFull(stream, piece); err != nil {
-			return nil, err
+		pieceBytes, err := io.ReadFull(stream, piece)
+		if receivedBytes += pieceBytes; err != nil {
+			return answer[:receivedBytes], err
 		}
 		_ = stream.WriteMessage(nil) // The next read fails too.
 	}

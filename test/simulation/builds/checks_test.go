@@ -212,14 +212,13 @@ func (r *realm) checkSatisfiedWant(ended *want, answer api.Want) {
 }
 
 // checkCausesInOtherRealms verifies an outcome without flags against what the owner of each ancestor knew when the want was
-// created: the events of its sources, and at headquarters every cause that a site with a filtered copy cannot see.
+// created: the events of its sources, and for a site's partition every cause at headquarters.
 func (r *realm) checkCausesInOtherRealms(ended *want, instance *run) {
-	isFiltered := ended.partition.realm() != headquarters && r.findRealm(ended.partition.realm()).mirrors[0].isFiltered
 	for _, ancestor := range listLineage(instance) {
 		owner := r.findRealm(ancestor.partition.realm())
 		atOwner := owner.newOracleAt(&want{known: ended.knownByRealm[owner.name], serial: ended.serial})
 		verdict := atOwner.compareSources(ancestor)
-		if isFiltered && owner.isHeadquarters() {
+		if ended.partition.realm() != headquarters && owner.isHeadquarters() {
 			verdict = atOwner.computeRunState(ancestor)
 		}
 		if verdict.state != stateFresh {
@@ -371,7 +370,7 @@ func (r *realm) checkPartitionState(answer api.Partition) {
 		r.reportViolation("state_"+string(answer.State)+"_is_"+verdict.state.String(), "%s says that %s is %s (%s), but expected is one of %v, because it is %s",
 			r.name, name, answer.State, answer.Message, allowed, verdict)
 	}
-	if instance := r.runs[answer.RunID]; answer.State == api.PartitionBuilt && !answer.Unconfirmed && !r.isHeadquarters() && r.mirrors[0].isFiltered &&
+	if instance := r.runs[answer.RunID]; answer.State == api.PartitionBuilt && !answer.Unconfirmed && !r.isHeadquarters() &&
 		slices.ContainsFunc(listLineage(instance), func(ancestor *run) bool { return ancestor.partition.realm() == headquarters }) {
 		r.reportViolation("state_unconfirmed", "%s says that %s is built, and not that only headquarters can tell", r.name, instance)
 	}

@@ -196,8 +196,12 @@ func (r *realm) decideProposal(proposed *proposal, planned snapshot) appendAnswe
 // startNode starts an orchestrator that has no state and takes itself for the leader.
 func (r *realm) startNode() {
 	name, nonceCount, stateMachine := r.generateID("n"), 0, r.store.machine
+	var upstreams []string
+	if r.name != headquarters {
+		upstreams = []string{headquarters}
+	}
 	node := orchestrator.New(orchestrator.Config{
-		Store: r.store, Realm: r.name, Node: name, Now: r.clock.read, TrustedRealms: []string{headquarters},
+		Store: r.store, Realm: r.name, Node: name, Now: r.clock.read, TrustedRealms: []string{headquarters}, Upstreams: upstreams,
 		Leadership:        func() (bool, <-chan struct{}) { return true, nil },
 		HeartbeatInterval: heartbeatInterval, LeaseTimeout: leaseTimeout,
 		GenerateNonce: func() string {

@@ -1,0 +1,115 @@
+package scheduler
+
+import (
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/format"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
+	"github.com/kolvana/realmlog/internal/orchestrator/partition"
+)
+
+// A realm is unresponsive while it is cut off, or while a request for it would be queued behind a backlog.
+// No want waits for such a realm if the local one holds a valid instance of the input.
+
+// backlogSample says that the local log had position at the monotonic time sampledAt, and that a linked realm has yet to confirm it.
+type backlogSample struct {
+	position  api.Position
+	sampledAt time.Duration
+}
+
+// sampleLinkBacklogs is called with each new topology. The duration of a cut does not count toward the age of a sample.
+func (s *schedulerCore) sampleLinkBacklogs() {
+	previous := s.backlogSamples
+	s.backlogSamples = make(map[string]backlogSample)
+	for realm, link := range s.topology.BackloggedLinks {
+		if s.topology.FormatVersion < format.V3 || s.topology.IsCutOff(realm, s.environment.RealmTime) {
+			continue
+		}
+		sample := previous[realm]
+		if link.ConfirmedPosition >= sample.position {
+			sample = backlogSample{position: s.topology.Position, sampledAt: s.environment.Monotonic}
+		}
+		s.backlogSamples[realm] = sample
+	}
+}
+
+func (s *schedulerCore) isUnresponsive(realm string) bool {
+	sample, hasBacklog := s.backlogSamples[realm]
+	return hasBacklog && s.environment.Monotonic-sample.sampledAt > model.MaxContactGap || s.topology.IsCutOff(realm, s.environment.RealmTime)
+}
+
+// deliveryTracker implements model.Facts.IsUndelivered, and detects when one of its results is outdated.
+type deliveryTracker struct {
+	core             *schedulerCore
+	responsiveOwners map[string]bool
+	undelivered      map[api.Instance]model.Input
+}
+
+func newDeliveryTracker(core *schedulerCore) *deliveryTracker {
+	return &deliveryTracker{core: core, responsiveOwners: make(map[string]bool), undelivered: make(map[api.Instance]model.Input)}
+}
+
+func (d *deliveryTracker) isUndelivered(input model.Input) bool {
+	if owner := partition.Realm(input.Partition); !d.core.isUnresponsive(owner) {
+		d.responsiveOwners[owner] = true
+		return false
+	}
+	isLacking := d.core.demandOutput(input)
+	if isLacking {
+		d.undelivered[input.Instance] = input
+	}
+	return isLacking
+}
+
+func (d *deliveryTracker) hasChanged() bool {
+	for owner := range d.responsiveOwners {
+		if d.core.isUnresponsive(owner) {
+			return true
+		}
+	}
+	for _, input := range d.undelivered {
+		if !d.isUndelivered(input) {
+			return true
+		}
+	}
+	return false
+}
+
+// readInputInstance is the model.HeadReader for the inputs of a run. If the owner of the partition name is unresponsive,
+// a failed rebuild does not withdraw its instance, and an undelivered instance does not replace the one that this realm holds.
+func (s *wantScheduler) readInputInstance(name string) (model.PartitionHead, error) {
+	if owner := partition.Realm(name); owner != s.state.Realm && s.isUnresponsive(owner) && !s.topology.IsClosed(owner) {
+		if held, err := s.lineage.FindHeldInstance(name); held.RunID != "" || err != nil {
+			return held, err
+		}
+	}
+	return s.lineage.ReadUsableInstance(name)
+}
+
+// hasSubstituteInput reports whether one of inputs is a held instance in place of an undelivered one.
+func (s *wantScheduler) hasSubstituteInput(inputs []model.Input) (bool, error) {
+	for _, input := range inputs {
+		if partition.Realm(input.Partition) == s.state.Realm {
+			continue
+		}
+		if latest, err := s.lineage.ReadLatestInstance(input.Partition); err != nil || latest.RunID != input.RunID {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// awaitsUndeliveredInput reports whether want stays open as the obligation to rebuild the instance in status once its input has arrived.
+// A want that precedes the start of that instance's run ends, because a later one is then open.
+func (s *wantScheduler) awaitsUndeliveredInput(want *model.Want, status *model.Status) (bool, error) {
+	if !want.IsRepetition() || !status.HasUndeliveredInput {
+		return false, nil
+	}
+	start, err := s.lineage.ReadStart(want.Partition, status.Instance)
+	if err != nil || want.Position < start.Position {
+		return false, err
+	}
+	s.lineage.blocked.push(newPartitionKey(want.Partition))
+	return true, nil
+}
