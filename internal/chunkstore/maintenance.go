@@ -3,7 +3,9 @@ package chunkstore
 import (
 	"context"
 	"log/slog"
+	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -55,6 +57,9 @@ func (u *usageTable) takeUses() (usedAt map[api.Instance]time.Time) {
 type instanceTimes struct {
 	// usedAt is the last read or the last round with a reason to keep it. currentAt is the last round in which it was not replaced.
 	usedAt, currentAt, repairedAt time.Time
+	// repairedMembers has the names of the members at repairedAt. A change of them moves chunks, so it makes the next repair due.
+	repairedMembers string
+	scrub           scrubProgress
 }
 
 func (s *Store) runMaintenance(ctx context.Context) {
@@ -68,6 +73,7 @@ func (s *Store) runMaintenance(ctx context.Context) {
 // maintainInstances deletes or repairs each instance on the disk. The parameter previous is its last result.
 func (s *Store) maintainInstances(ctx context.Context, previous map[api.Instance]instanceTimes, now time.Time) map[api.Instance]instanceTimes {
 	next, uses := map[api.Instance]instanceTimes{}, s.usage.takeUses()
+	members, scrubBytes := s.formatMemberNames(), maxScrubBytes
 	for _, instance := range s.disk.listInstances() {
 		times, isKnown := previous[instance]
 		if _, isUsed := uses[instance]; isUsed || !isKnown {
@@ -90,9 +96,15 @@ func (s *Store) maintainInstances(ctx context.Context, previous map[api.Instance
 			}
 			continue
 		}
-		if err == nil && isCurrent && isNeeded && now.Sub(times.repairedAt) >= repairInterval {
-			s.repairInstance(ctx, instance)
-			times.repairedAt = now
+		if err == nil && isNeeded {
+			scrubBytes -= s.scrubInstance(ctx, instance, &times.scrub, now, scrubBytes)
+		}
+		if err == nil && isNeeded && (now.Sub(times.repairedAt) >= repairInterval || times.repairedMembers != members) {
+			s.checkFetchedMark(ctx, instance)
+			// An incomplete repair, as while a new member starts, is repeated in the next round.
+			if s.repairInstance(ctx, instance) {
+				times.repairedAt, times.repairedMembers = now, members
+			}
 		}
 		next[instance] = times
 	}
@@ -130,8 +142,34 @@ func readLastSuccess(reader model.Reader, name string) (model.Input, error) {
 	return model.Input{Instance: api.Instance{Partition: name, RunID: record.RunID}, Output: record.Output}, err
 }
 
-// repairInstance sends this node's chunks of instance to the nodes that should have them and do not. The next round repeats what fails.
-func (s *Store) repairInstance(ctx context.Context, instance api.Instance) {
+func (s *Store) formatMemberNames() string {
+	var names []string
+	for _, member := range s.config.ListMembers() {
+		names = append(names, member.Name)
+	}
+	slices.Sort(names)
+	return strings.Join(names, " ")
+}
+
+// checkFetchedMark makes the leader fetch another realm's instance again if this realm has lost one of its chunks.
+func (s *Store) checkFetchedMark(ctx context.Context, instance api.Instance) {
+	if s.isLocal(instance) || !s.disk.hasFile(instance, fetchedFileName) || !s.config.IsLeader() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, logReadTimeout)
+	defer cancel()
+	record, err := s.newReader(ctx).FindBuiltRecord(instance)
+	if err != nil || !record.Output.IsChunked() || api.CodeOf(s.VerifyOutput(ctx, model.Input{Instance: instance, Output: record.Output})) != api.CodeNotFound {
+		return
+	}
+	slog.Warn("a fetched output has lost a chunk, and is fetched again", "partition", instance.Partition, "run", instance.RunID)
+	_ = os.Remove(s.disk.resolveInstance(instance, fetchedFileName)) // The next repair tries again.
+}
+
+// repairInstance sends this node's chunks of instance to the nodes that should have them and do not.
+// It reports whether each of those nodes has answered.
+func (s *Store) repairInstance(ctx context.Context, instance api.Instance) (isComplete bool) {
+	isComplete = true
 	for hashes := range slices.Chunk(s.disk.listChunks(instance), hashesPerCall) {
 		expected := map[api.Member][]string{}
 		for _, hash := range hashes {
@@ -152,6 +190,8 @@ func (s *Store) repairInstance(ctx context.Context, instance api.Instance) {
 					_, err = s.callMember(member, request)
 				}
 			}
+			isComplete = isComplete && api.CodeOf(err) != api.CodeUnavailable
 		}
 	}
+	return isComplete
 }

@@ -53,12 +53,18 @@ func (f *OutputFetcher) FetchOutputs(ctx context.Context) (fetchedCount int, _ e
 	return fetchedCount, nil
 }
 
-// VerifyOutput returns nil if the realm has every chunk of the local output input, and api.CodeNotFound if it has lost one.
+// VerifyOutput returns nil if the realm has every chunk of the output input, and api.CodeNotFound if it has lost one.
 // It reads no chunk of data. A chunk that only another instance has counts as lost, because it is deleted with that.
 func (s *Store) VerifyOutput(ctx context.Context, input model.Input) error {
 	tree, _ := input.Output.FindChunkTree()
 	hashes := map[string]bool{}
-	for request, err := range chunktree.ListData(ctx, s.ReadChunk, input.Instance, tree.Root) {
+	loadChunk := func(ctx context.Context, request api.ChunkRequest) (chunk api.Chunk, err error) {
+		if err = validatePath(input.Instance, request.Path); err == nil {
+			chunk.Data, err = s.loadFromRealm(ctx, input.Instance, request.Path[len(request.Path)-1])
+		}
+		return chunk, err
+	}
+	for request, err := range chunktree.ListData(ctx, loadChunk, input.Instance, tree.Root) {
 		if err != nil {
 			return err
 		}

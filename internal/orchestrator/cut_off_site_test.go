@@ -296,3 +296,68 @@ func TestWantOverHiddenLineageDoesNotWaitForTheBacklogOfItsSite(t *testing.T) {
 		})
 	}
 }
+
+func TestWantSaysThatARealmAmongItsSourcesIsCutOffOrCatchingUp(t *testing.T) {
+	runWithUplink(t, func(t *testing.T, fleet *uplinkFleet, hq, site *testRealm) {
+		hq.applyJobs(newSourceJob("usage/{site}", api.JobSource{StreamPrefix: "@{site}/meter/"}), newJob("report", "usage/site"))
+		requireFlags := func(expected bool) {
+			t.Helper()
+			advanceTime(time.Second)
+			require.Equal(t, expected, hq.build("hq/report").Unconfirmed)
+			require.False(t, hq.build("hq/usage/other").Unconfirmed)
+		}
+		requireFlags(false)
+		fleet.setLinkState(false)
+		site.appendReading("meter/1", "{}")
+		advanceTime(time.Minute)
+		requireFlags(true)
+		hq.store.RecordContact(site.store)
+		requireFlags(true)
+
+		fleet.setLinkState(true)
+		requireFlags(false)
+		hq.requireRunCount("hq/report", 2)
+	})
+}
+
+func TestOutputThatItsOwnerHasLostIsRebuiltForAScheduledConsumerInAnotherRealm(t *testing.T) {
+	runWithUplink(t, func(t *testing.T, fleet *uplinkFleet, hq, site *testRealm) {
+		lost := fleet.buildLargeModel("hq/model/1")
+		hq.settings.VerifyOutput = func(_ context.Context, input model.Input) error {
+			if input.RunID == lost {
+				return api.Errorf(api.CodeNotFound, "the realm lacks a chunk")
+			}
+			return nil
+		}
+		hq.restartNode()
+		site.settings.LacksOutput = func(input model.Input) bool { return input.RunID == lost }
+		site.settings.AwaitsOutput = func(model.Input) bool { return false }
+		site.restartNode()
+		call(t, site.CreateBackfill, api.CreateBackfillRequest{ID: "b", Partition: "site/forecast/{1..2}"})
+		site.requireIdle()
+		rebuilt := hq.getPartition("hq/model/1").RunID
+		require.NotEqual(t, lost, rebuilt)
+		for _, name := range []string{"site/forecast/1", "site/forecast/2"} {
+			site.requireInputRun(name, rebuilt)
+			site.requireRunCount(name, 1)
+		}
+	})
+}
+
+func TestCutOffSiteRebuildsWithoutAnOptionalInputThatItHasTainted(t *testing.T) {
+	runWithUplink(t, func(t *testing.T, fleet *uplinkFleet, hq, site *testRealm) {
+		hq.build("hq/model/1")
+		site.applyJobs(newJobWithOptionalInput("plan", "@hq/model/1"), newJob("summary", "plan"))
+		advanceTime(time.Second)
+		site.build("site/summary")
+		fleet.setLinkState(false)
+		call(t, site.CreateTaint, api.CreateTaintRequest{Partition: "hq/model/1"})
+		site.buildWithin("site/summary", 10*time.Minute)
+		require.Equal(t, []string{"hq/model/1"}, site.getPartition("site/plan").OmittedInputs)
+
+		fleet.setLinkState(true)
+		site.requireIdle()
+		site.requireStale()
+		site.requireInputRun("site/plan", hq.getPartition("hq/model/1").RunID)
+	})
+}

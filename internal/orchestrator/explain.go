@@ -219,6 +219,9 @@ func (e *explanation) diagnoseCurrency(name string) (diagnosis, error) {
 	if status.HasInstance() && status.IsInvalid {
 		result.currencyWait = status.Reason
 	}
+	if status.IsUsable() && status.HasUnmirroredInput {
+		result.currencyWait = cmp.Or(result.currencyWait, fmt.Sprintf("the mirrors of the realms %q have yet to receive a part of its lineage", status.HiddenRealms))
+	}
 	verdict := status.Verdict
 	for _, name := range slices.Concat(result.Missing, listPartitions(result.Inputs)) {
 		input, err := evaluator.EvaluatePartition(name)

@@ -6,8 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/knownissue"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
@@ -51,33 +49,5 @@ func TestKnownIssueConsumerFinishesUnderContinuousLateEventsOfARealmAtFormatVers
 			site.appendTaint(fmt.Sprint("@stale:", minute), "site/rollup/1")
 		}
 		knownissue.ExpectFailure(t, hq.getWant(wantID).State == api.WantSatisfied, "that realm announces each late event as a taint, which cancels the run of the consumer")
-	})
-}
-
-func TestKnownIssueTaintRebuildsAnOptionalInputOnACycleAcrossRealms(t *testing.T) {
-	runWithHeadquarters(t, func(t *testing.T, hq, site *testRealm, isLinkUp *atomic.Bool) {
-		hq.applyJobs(newJob("model", "@site/rollup"))
-		site.applyJobs(newJob("rollup"))
-		advanceTime(time.Second)
-		hq.build("hq/model")
-		// The failure from hq reaches the site before optional_after ends, so the run of the rollup requests no omitted input.
-		rollup := newJobWithOptionalInput("rollup", "@hq/model")
-		rollup.OptionalAfter = api.Duration(10 * time.Second)
-		site.applyJobs(rollup)
-		advanceTime(time.Second)
-
-		// The site's rebuild is the older want, so its demand traverses the cycle, and hq detects that at the required input.
-		isLinkUp.Store(false)
-		call(t, site.CreateTaint, api.CreateTaintRequest{Partition: "site/rollup"})
-		advanceTime(time.Second)
-		isLinkUp.Store(true)
-		advanceTime(time.Minute)
-		require.Equal(t, []string{"hq/model"}, site.getPartition("site/rollup").OmittedInputs)
-		knownissue.ExpectFailure(t, hq.getPartition("hq/model").State != api.PartitionTainted, "hq does not know that the cycle has an optional input, and fails its rebuild")
-
-		failed := call(t, hq.ListWants, api.BuildListRequest{State: string(api.WantFailed)}).Wants
-		require.NotEmpty(t, failed)
-		require.Contains(t, failed[0].Message, "dependency cycle")
-		hq.build("hq/model")
 	})
 }

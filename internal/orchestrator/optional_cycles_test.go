@@ -115,3 +115,28 @@ func TestCycleThroughAnOptionalInputAndAHiddenPartitionEnds(t *testing.T) {
 		}
 	})
 }
+
+func TestTaintRebuildsAnOptionalInputOnACycleAcrossRealms(t *testing.T) {
+	runWithHeadquarters(t, func(t *testing.T, hq, site *testRealm, isLinkUp *atomic.Bool) {
+		hq.applyJobs(newJob("model", "@site/rollup"))
+		site.applyJobs(newJob("rollup"))
+		advanceTime(time.Second)
+		hq.build("hq/model")
+		// The failure from hq reaches the site before optional_after ends, so the run of the rollup requests no omitted input.
+		rollup := newJobWithOptionalInput("rollup", "@hq/model")
+		rollup.OptionalAfter = api.Duration(10 * time.Second)
+		site.applyJobs(rollup)
+		advanceTime(time.Second)
+
+		// The site's rebuild is the older want, so its demand traverses the cycle, and hq detects that at the required input.
+		isLinkUp.Store(false)
+		call(t, site.CreateTaint, api.CreateTaintRequest{Partition: "site/rollup"})
+		advanceTime(time.Second)
+		isLinkUp.Store(true)
+		advanceTime(time.Minute)
+		require.Equal(t, []string{"hq/model"}, site.getPartition("site/rollup").OmittedInputs)
+		require.Equal(t, api.PartitionBuilt, hq.getPartition("hq/model").State)
+		hq.requireInputRun("hq/model", site.getPartition("site/rollup").RunID)
+		hq.requireRunCount("hq/model", 2)
+	})
+}

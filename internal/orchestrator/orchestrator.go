@@ -90,7 +90,7 @@ func New(config Config) *Orchestrator {
 	return &Orchestrator{
 		config: config, fold: &fold{config: config, lock: semaphore.NewWeighted(1)}, createdAt: time.Now(),
 		sourceChecker: sourceChecker{store: config.Store, checks: make(map[string]sourceCheck)},
-		outputChecker: outputChecker{verifyOutput: config.VerifyOutput, states: make(map[api.Instance]scheduler.OutputState)},
+		outputChecker: outputChecker{verifyOutput: config.VerifyOutput, checks: make(map[api.Instance]outputCheck)},
 	}
 }
 
@@ -239,7 +239,9 @@ func (o *Orchestrator) newEnvironment(ctx context.Context, prefetcher *prefetche
 		ReadTopology: func() (model.Topology, error) { return o.readStaleTopology(ctx) },
 	}
 	if o.config.VerifyOutput != nil {
-		environment.CheckOutput = func(input model.Input) scheduler.OutputState { return o.outputChecker.pollCheck(ctx, input) }
+		environment.CheckOutput = func(input model.Input, required, current api.Position) scheduler.OutputState {
+			return o.outputChecker.pollCheck(ctx, input, required, current)
+		}
 	}
 	if o.config.ReadView != nil {
 		reader.view, environment.Prefetcher = o.config.ReadView(), prefetcher

@@ -21,37 +21,45 @@ type outputChecker struct {
 	verifyOutput func(context.Context, model.Input) error
 	group        sync.WaitGroup
 
-	mutex sync.Mutex
-	// states has scheduler.OutputUnverified for each running check.
-	states       map[api.Instance]scheduler.OutputState
+	mutex        sync.Mutex
+	checks       map[api.Instance]outputCheck
 	runningCount int
 }
 
-func (c *outputChecker) pollCheck(ctx context.Context, input model.Input) scheduler.OutputState {
+// outputCheck has the state scheduler.OutputUnverified while it runs.
+type outputCheck struct {
+	state         scheduler.OutputState
+	startPosition api.Position
+}
+
+func (c *outputChecker) pollCheck(ctx context.Context, input model.Input, required, current api.Position) scheduler.OutputState {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if state, isStarted := c.states[input.Instance]; isStarted || c.runningCount >= maxRunningOutputChecks {
-		return state
+	if check, isStarted := c.checks[input.Instance]; isStarted && (check.state != scheduler.OutputStored || check.startPosition >= required) {
+		return check.state
 	}
-	if len(c.states) >= maxOutputCheckResults {
-		maps.DeleteFunc(c.states, func(_ api.Instance, state scheduler.OutputState) bool { return state != scheduler.OutputUnverified })
+	if c.runningCount >= maxRunningOutputChecks {
+		return scheduler.OutputUnverified
 	}
-	c.states[input.Instance] = scheduler.OutputUnverified
+	if len(c.checks) >= maxOutputCheckResults {
+		maps.DeleteFunc(c.checks, func(_ api.Instance, check outputCheck) bool { return check.state != scheduler.OutputUnverified })
+	}
+	c.checks[input.Instance] = outputCheck{startPosition: current}
 	c.runningCount++
-	c.group.Go(func() { c.recordResult(input.Instance, c.verifyOutput(ctx, input)) })
+	c.group.Go(func() { c.recordResult(input.Instance, current, c.verifyOutput(ctx, input)) })
 	return scheduler.OutputUnverified
 }
 
-func (c *outputChecker) recordResult(instance api.Instance, err error) {
+func (c *outputChecker) recordResult(instance api.Instance, startPosition api.Position, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.runningCount--
 	switch {
 	case err == nil:
-		c.states[instance] = scheduler.OutputStored
+		c.checks[instance] = outputCheck{scheduler.OutputStored, startPosition}
 	case api.CodeOf(err) == api.CodeNotFound:
-		c.states[instance] = scheduler.OutputLost
+		c.checks[instance] = outputCheck{scheduler.OutputLost, startPosition}
 	default:
-		delete(c.states, instance) // The next poll repeats the check.
+		delete(c.checks, instance) // The next poll repeats the check.
 	}
 }

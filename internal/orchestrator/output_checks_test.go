@@ -132,3 +132,20 @@ func TestKnownIssueOutputThatANewHistoryLacksIsRebuiltWithoutAWant(t *testing.T)
 		knownissue.ExpectFailure(t, shown.State != api.PartitionBuilt || shown.RunID != lost.RunID, "a partition whose output is lost stays built until it is wanted")
 	})
 }
+
+func TestWantOfAClientIsNotSatisfiedByAnOutputThatTheNodesHaveLost(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		var isLost atomic.Bool
+		site.buildChunkedOutputs(func(model.Input) error {
+			if isLost.Load() {
+				return api.Errorf(api.CodeNotFound, "the realm lacks a chunk")
+			}
+			return nil
+		})
+		site.applyJobs(newJob("model"))
+		first := site.build("site/model")
+		require.Equal(t, first.RunID, site.build("site/model").RunID)
+		isLost.Store(true)
+		require.NotEqual(t, first.RunID, site.build("site/model").RunID)
+	})
+}

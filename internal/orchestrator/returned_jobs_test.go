@@ -1,6 +1,7 @@
 package orchestrator
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -47,4 +48,44 @@ func TestEventOfARemovedSourceIsLateOnceThatReturnsBesideOneWithItsPrefix(t *tes
 		site.requireRunCount("site/rollup/2", 1)
 		require.NoError(t, site.fold.withState(t.Context(), func(state *model.State) { require.Empty(t, state.SourceGaps) }))
 	})
+}
+
+func TestEventsBeforeASourceWasAddedOrWhileItsJobWasLongDeletedAreLate(t *testing.T) {
+	for name, absence := range map[string]time.Duration{"added": 0, "long deleted": model.JobAbsenceTimeout + time.Hour} {
+		for _, prefix := range []string{"sensor/{hour}/", "@site/sensor/{hour}/"} {
+			t.Run(name+" "+prefix, func(t *testing.T) {
+				runWithHeadquarters(t, func(t *testing.T, hq, site *testRealm, _ *atomic.Bool) {
+					job := newSourceJob("rollup/{hour}", api.JobSource{StreamPrefix: prefix})
+					appendReadings := func(stream string) {
+						hq.appendReading(stream, "{}")
+						site.appendReading(stream, "{}")
+						advanceTime(time.Second)
+					}
+					hq.applyJobs(newJob("rollup/{hour}"))
+					if absence > 0 {
+						hq.applyJobs(job)
+					}
+					appendReadings("sensor/2/a")
+					hq.build("hq/rollup/1")
+					hq.build("hq/rollup/2")
+					if absence > 0 {
+						call(t, hq.DeleteJob, api.JobRequest{Name: job.Name})
+					}
+					appendReadings("sensor/1/a")
+					hq.stopNode()
+					hq.store.Now = func() time.Time { return time.Now().Add(absence) }
+					hq.settings.Now = hq.store.Now
+					hq.startNode()
+
+					hq.applyJobs(job)
+					require.Equal(t, api.PartitionStale, hq.getPartition("hq/rollup/1").State)
+					hq.build("hq/rollup/1")
+					hq.requireIdle()
+					hq.requireRunCount("hq/rollup/1", 2)
+					hq.requireRunCount("hq/rollup/2", 1)
+					require.NoError(t, hq.fold.withState(t.Context(), func(state *model.State) { require.Empty(t, state.SourceGaps) }))
+				})
+			})
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package jobspec
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -44,6 +45,17 @@ func (v *validator) compileSources(spec *Spec) {
 		}
 		spec.Sources = append(spec.Sources, source)
 	}
+}
+
+// SelectRealmPattern returns the pattern of the mirrored realms whose events can concern the partition with values, or "".
+func (s *Source) SelectRealmPattern(values map[string]string) string {
+	if s.realmPattern != "" {
+		return cmp.Or(values[s.realmVariable], s.realmPattern)
+	}
+	if realm, _, hasRealm := strings.Cut(s.literals[0], "/"); hasRealm && api.ValidateRealm(realm) == nil {
+		return realm
+	}
+	return ""
 }
 
 func (s *Source) parsePrefix() error {

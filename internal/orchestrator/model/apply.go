@@ -87,6 +87,10 @@ func (s *State) applySchedulerEvent(event api.Event) error {
 	switch stream, suffix, _ := splitSuccessor(event.Stream); stream {
 	case EpochStream(s.Realm):
 		s.Epoch, s.EpochSuffix = event.Version, suffix
+		if started, _ := Decode[EpochStarted](event); started.ExaminesNewSources && !s.ExaminesNewSources {
+			s.ExaminesNewSources = true
+			s.recordPatternPositions(1)
+		}
 	case CancelStream(s.Realm):
 		s.CancelVersion, s.CancelSuffix = event.Version, suffix
 	case ClockStream(s.Realm):

@@ -28,6 +28,8 @@ type Facts struct {
 	LacksOutput func(input Input) bool
 	// IsUndelivered is LacksOutput while the owner of input is unresponsive. Nil means never.
 	IsUndelivered func(input Input) bool
+	// HasLaggingMirror reports whether the mirror of a realm that matches pattern is cut off or catching up. Nil means never.
+	HasLaggingMirror func(pattern string) bool
 	// Upstreams are the realms that are mirrored over an uplink.
 	Upstreams   []string
 	DefinedJobs JobSet
@@ -248,7 +250,7 @@ func (e *Evaluator) addOpenTaint(verdict *Verdict, node *partitionNode, runID st
 		taint = e.facts.taints.findByStart(owner, start)
 	}
 	if taint != nil {
-		verdict.IsInvalid = true
+		verdict.IsInvalid, verdict.NeedsRebuild = true, !taint.NoRebuild
 		verdict.PendingRealm = taint.FindOwner(e.facts.Realm)
 		verdict.UninformedRealms = []string{verdict.PendingRealm}
 		verdict.Reason = e.describeTaint(taint, node.name)
@@ -314,6 +316,7 @@ func (e *Evaluator) addOwnStaleness(verdict *Verdict, node *partitionNode, trace
 	}
 	if isLocal && job != nil && len(job.Spec.Sources) > 0 {
 		verdict.SourceJobs = []string{job.Key}
+		verdict.HasLaggingSource = e.HasLaggingSource(job, values)
 		if err := e.addLateEvent(verdict, node.name, trace, job, values); err != nil {
 			return err
 		}
@@ -323,6 +326,16 @@ func (e *Evaluator) addOwnStaleness(verdict *Verdict, node *partitionNode, trace
 		return nil
 	}
 	return e.addArrivals(verdict, node, trace, job, values)
+}
+
+// HasLaggingSource reports whether a source of the local partition of job with values selects a realm with Facts.HasLaggingMirror.
+func (e *Evaluator) HasLaggingSource(job *Job, values map[string]string) bool {
+	for _, source := range job.Spec.Sources {
+		if pattern := source.SelectRealmPattern(values); pattern != "" && e.facts.HasLaggingMirror != nil && e.facts.HasLaggingMirror(pattern) {
+			return true
+		}
+	}
+	return false
 }
 
 func (e *Evaluator) addLateEvent(verdict *Verdict, name string, trace PartitionHead, job *Job, values map[string]string) error {

@@ -430,6 +430,8 @@ type Assignment struct {
 // EpochStarted fences every earlier scheduler.
 type EpochStarted struct {
 	Node string `json:"node"`
+	// ExaminesNewSources is true for a scheduler that searches the earlier events of a source that is added to a job.
+	ExaminesNewSources bool `json:"examines_new_sources,omitempty"`
 }
 
 // LeaseClockAdvanced is described at Run.

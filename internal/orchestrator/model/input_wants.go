@@ -72,6 +72,8 @@ type Resumption struct {
 	Position api.Position
 	// Tick is that of the failed want.
 	Tick *TickTrace `json:",omitempty"`
+	// EndsCycle is true for a rebuild whose input closes a cycle, which a change of the jobs can remove too.
+	EndsCycle bool `json:",omitempty"`
 }
 
 // InputWants returns the undecided wants that the scheduler has created for a missing input. There is

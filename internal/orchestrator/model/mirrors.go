@@ -85,3 +85,20 @@ func (r Reader) isMirrorBehind(imported ImportCursor, mirror api.MirrorStatus) (
 	isComplete := mirror.LastContact != nil && mirror.Position >= mirror.SourcePosition
 	return history.Time.Before(imported.Time) && !isComplete, nil
 }
+
+// SupersedeCursor returns imported with a HistoryCount from which isMirrorBehind concludes that its event is lost, however far the
+// mirror lags later. It returns nil unless mirror is complete, lacks that event, and has no more restores than the imported history.
+func (r Reader) SupersedeCursor(imported ImportCursor, mirror api.MirrorStatus) (*ImportCursor, error) {
+	if mirror.LastContact == nil || mirror.Position < mirror.SourcePosition {
+		return nil, nil
+	}
+	_, history, err := r.ReadImportCursor(HistoryStream(mirror.Realm), api.StreamEnd)
+	if history == nil || history.History == imported.History || history.Version == 0 || int64(history.Version) >= imported.HistoryCount && imported.HistoryCount > 0 {
+		return nil, IgnoreLost(err)
+	}
+	if last, _, err := r.ReadEvent(imported.Stream, imported.Version); err != nil || last.Version == imported.Version {
+		return nil, IgnoreLost(IgnoreDeleted(err))
+	}
+	imported.HistoryCount = int64(history.Version)
+	return &imported, nil
+}

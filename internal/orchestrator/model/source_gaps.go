@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"slices"
@@ -11,6 +12,7 @@ import (
 )
 
 // JobAbsenceTimeout is how long a SourceGap, or the rebuild of a partition without a job, waits for that job to be applied again or under another name.
+// A source that returns later counts as new.
 const JobAbsenceTimeout = 7 * 24 * time.Hour
 
 // SourceGap is an interval in which no job with the pattern Partition had a certain source with the literal Prefix.
@@ -43,16 +45,50 @@ func (s *State) updateSourceGaps(previous JobSet) {
 	}
 	for _, job := range previous {
 		for _, source := range job.Spec.Sources {
-			gap := SourceGap{
-				Partition: job.Info.Partition, Prefix: source.LiteralPrefix(), SourceDigest: hashSource(job, source),
-				After: s.SourcePositions[source.LiteralPrefix()], UnixTime: now.Unix(),
-			}
-			isKnown := func(known SourceGap) bool { return known.isOfSource(job, source) }
-			if !s.activeJobs.hasSource(gap) && !slices.ContainsFunc(s.SourceGaps, isKnown) {
+			if gap := s.newSourceGap(job, source); !s.activeJobs.hasSource(gap) && !s.hasSourceGap(job, source) {
 				s.SourceGaps = append(s.SourceGaps, gap)
 			}
 		}
 	}
+	if s.ExaminesNewSources {
+		s.addGapsOfNewSources(previous)
+		s.recordPatternPositions(s.Position)
+	}
+}
+
+// addGapsOfNewSources covers the events that the existing instances of a pattern can lack of a source that it has not had.
+func (s *State) addGapsOfNewSources(previous JobSet) {
+	for _, job := range s.activeJobs {
+		for _, source := range job.Spec.Sources {
+			gap := s.newSourceGap(job, source)
+			gap.After, gap.Last = s.PatternPositions[job.Info.Partition], s.Position
+			if gap.After > 0 && !previous.hasSource(gap) && !s.hasSourceGap(job, source) {
+				s.SourceGaps = append(s.SourceGaps, gap)
+			}
+		}
+	}
+}
+
+// recordPatternPositions gives position to the active patterns that have no entry in PatternPositions.
+func (s *State) recordPatternPositions(position api.Position) {
+	for _, job := range s.activeJobs {
+		if s.PatternPositions == nil {
+			s.PatternPositions = make(map[string]api.Position)
+		}
+		s.PatternPositions[job.Info.Partition] = cmp.Or(s.PatternPositions[job.Info.Partition], position)
+	}
+}
+
+// newSourceGap returns the gap that starts when source is removed now.
+func (s *State) newSourceGap(job *Job, source *jobspec.Source) SourceGap {
+	return SourceGap{
+		Partition: job.Info.Partition, Prefix: source.LiteralPrefix(), SourceDigest: hashSource(job, source),
+		After: s.SourcePositions[source.LiteralPrefix()], UnixTime: s.Timeline.LastCommitTime.Unix(),
+	}
+}
+
+func (s *State) hasSourceGap(job *Job, source *jobspec.Source) bool {
+	return slices.ContainsFunc(s.SourceGaps, func(gap SourceGap) bool { return gap.isOfSource(job, source) })
 }
 
 func (jobs JobSet) hasSource(gap SourceGap) bool {
@@ -85,5 +121,8 @@ func (g SourceGap) isOfSource(job *Job, source *jobspec.Source) bool {
 
 // isExaminedBy reports whether the search of examined has covered g. The scheduler of an earlier release records no SourceDigest.
 func (g SourceGap) isExaminedBy(examined SourceGap) bool {
-	return g.Last > 0 && g.Partition == examined.Partition && g.Prefix == examined.Prefix && g.After >= examined.After && g.Last <= examined.Last
+	// A node whose checkpoint is from an earlier release can have a lower entry in State.PatternPositions than the scheduler.
+	isSameGap := g.SourceDigest != "" && g.SourceDigest == examined.SourceDigest && g.Last == examined.Last
+	isWithinRange := g.Last > 0 && g.After >= examined.After && g.Last <= examined.Last
+	return g.Partition == examined.Partition && g.Prefix == examined.Prefix && (isSameGap || isWithinRange)
 }

@@ -67,6 +67,10 @@ type State struct {
 	SourcePositions map[string]api.Position
 	SourceFindings  SourceFindings `json:",omitzero"`
 	SourceGaps      []SourceGap    `json:",omitempty"`
+	// ExaminesNewSources is true once an EpochStarted has said so. A replay therefore finds no gap that an earlier release has not had.
+	ExaminesNewSources bool `json:",omitempty"`
+	// PatternPositions has, for each partition pattern that has been active since then, a position before which it has had no run.
+	PatternPositions map[string]api.Position `json:",omitempty"`
 	// UnscannedJobs has the keys of the jobs whose rebuild is requested and has no InstancesScanned event yet.
 	UnscannedJobs map[string]bool
 

@@ -11,7 +11,7 @@ type Trace struct {
 	// SourcePosition is that of the last want for which the run is recent enough, whatever changes later.
 	// It is 0 for a run of format version 2.
 	SourcePosition api.Position `json:"source_position,omitempty"`
-	// HasStaleInputs is true if the run reads a stale instance because no later one was available.
+	// HasStaleInputs is true if the run reads a stale instance or a lagging source, because nothing later was available.
 	HasStaleInputs bool `json:"has_stale_inputs,omitempty"`
 	// Tick is that of the run's oldest want.
 	Tick *TickTrace `json:"tick,omitempty"`

@@ -24,7 +24,7 @@ const (
 // Verdict is the result of the Evaluator for one trace.
 type Verdict struct {
 	IsInvalid bool
-	// NeedsRebuild is true if the trace is invalid because of a restore, or of a recorded taint without NoRebuild.
+	// NeedsRebuild is true if the trace is invalid because of a restore, or of a taint without NoRebuild.
 	NeedsRebuild bool
 	// Staleness includes the causes in the lineage. DirectStaleness has those that a run of the partition alone removes.
 	Staleness, DirectStaleness Staleness
@@ -44,9 +44,12 @@ type Verdict struct {
 	// HasWithdrawnInput is true if an omitted input in the lineage has had an instance, whose rebuild has failed.
 	HasWithdrawnInput bool
 	// HasUndeliveredInput is true if an input of the trace itself has a successor for which Facts.IsUndelivered holds.
-	HasUndeliveredInput bool
+	// HasUndeliveredAncestor is true if that is so anywhere in the lineage.
+	HasUndeliveredInput, HasUndeliveredAncestor bool
 	// SourceJobs has the keys of the local jobs with sources in the lineage.
 	SourceJobs []string
+	// HasLaggingSource is true if Evaluator.HasLaggingSource holds for a local partition in the lineage.
+	HasLaggingSource bool
 	// HasRealmPattern is true if the inputs of a local job in the lineage depend on the retired realms.
 	HasRealmPattern bool
 	// isSuperseded is true if the partition has a later instance, and isRecorded if it records that the trace is invalid.
@@ -76,6 +79,8 @@ func (v *Verdict) addInput(realm, consumer string, input api.Instance, verdict *
 	v.NeedsConfirmation = v.NeedsConfirmation || verdict.NeedsConfirmation
 	v.HasWithdrawnInput = v.HasWithdrawnInput || verdict.HasWithdrawnInput
 	v.HasUndeliveredInput = v.HasUndeliveredInput || verdict.hasUndeliveredSuccessor
+	v.HasUndeliveredAncestor = v.HasUndeliveredAncestor || v.HasUndeliveredInput || verdict.HasUndeliveredAncestor
+	v.HasLaggingSource = v.HasLaggingSource || verdict.HasLaggingSource
 	v.HasRealmPattern = v.HasRealmPattern || verdict.HasRealmPattern
 	v.PendingRealm = cmp.Or(v.PendingRealm, verdict.PendingRealm)
 	if verdict.isRecorded {

@@ -153,8 +153,8 @@ func (s *rebuildScheduler) checkResumption(batch *model.Batch, name string) (err
 }
 
 func (s *rebuildScheduler) isResumptionDue(resumption *model.Resumption) (bool, error) {
-	if len(resumption.Inputs) == 0 {
-		return resumption.Position <= s.arrivals.changePosition, nil
+	if hasChanged := resumption.Position <= s.arrivals.changePosition; len(resumption.Inputs) == 0 || resumption.EndsCycle && hasChanged {
+		return hasChanged, nil
 	}
 	status, err := s.lineage.EvaluatePartition(resumption.Inputs[0])
 	return err == nil && status.IsUsable() && status.Staleness < model.StaleDue && status.Head.State == api.PartitionBuilt, err

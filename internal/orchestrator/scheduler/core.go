@@ -21,6 +21,9 @@ type schedulerCore struct {
 	topologyPosition api.Position
 	// backlogSamples is keyed by linked realm.
 	backlogSamples map[string]backlogSample
+	// mirrorSamples is keyed by origin. laggingMirrors is sorted.
+	mirrorSamples  map[string]mirrorSample
+	laggingMirrors []string
 	// nextPoll is a monotonic time.
 	nextPoll time.Duration
 

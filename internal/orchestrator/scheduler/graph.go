@@ -25,8 +25,9 @@ type vertex struct {
 	discoveredCount int
 	// required is what its wants demand of missing.
 	required requirement
-	// cycle is a cycle across realms that one of missing closes.
-	cycle []string
+	// cycle is a cycle across realms that cycleInput, which is among missing, closes.
+	cycle      []string
+	cycleInput string
 	// job is nil if none matches. isRecursiveInput is true if the vertex counts toward model.MaxRecursiveInputs.
 	job              *model.Job
 	isRecursiveInput bool

@@ -159,6 +159,13 @@ func (s *importScheduler) importOrigin(key model.Key, mirrorEnd api.Position) (p
 		return progress, err
 	}
 	progress.isComplete = progress.isComplete && len(invalidations.Events) == 0
+	if imported, found := s.state.Imports[model.InvalidationStream(origin)]; found && len(invalidations.Events) == 0 {
+		if superseded, err := s.environment.Reader.SupersedeCursor(imported, s.topology.Statuses[origin]); err != nil {
+			return progress, err
+		} else if superseded != nil {
+			s.addDecision(key).RecordImport(*superseded)
+		}
+	}
 	invalidations.Events = slices.DeleteFunc(invalidations.Events, isAfterEnd)
 	if len(invalidations.Events) > 0 {
 		// A want that follows a taint in origin must not be satisfied by what was built from the tainted instance.

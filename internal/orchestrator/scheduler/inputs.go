@@ -43,7 +43,7 @@ func (s *wantScheduler) awaitInputs(parent *vertex, target *model.Target, missin
 	switch cycle := parent.findPath(known, make(map[*vertex]bool)); {
 	case cycle != nil:
 		slices.Reverse(cycle)
-		s.failCycle(parent.name, cycle)
+		s.endWants(parent.name, describeCycle(cycle))
 	case len(missing) > 0 && parent.demand.depth+1 >= model.MaxChainLength:
 		s.failWants(parent.name, "%s ends a chain of more than %d unbuilt partitions; the job may lack a base case", missing[0], model.MaxChainLength)
 	case isRecursive && s.recursiveInputCount+len(missing)-countRecursiveInputs(known) > model.MaxRecursiveInputs:
@@ -84,9 +84,9 @@ func (s *wantScheduler) markRecursiveInput(input *vertex, isRecursive bool) {
 	input.isRecursiveInput = isRecursive
 }
 
-func (s *wantScheduler) failCycle(name string, cycle []string) {
+func describeCycle(cycle []string) model.WantOutcome {
 	message := model.FormatMessage("dependency cycle: %s -> %s", strings.Join(cycle, " -> "), cycle[0])
-	s.endWants(name, model.WantOutcome{State: api.WantFailed, Message: message, FailureKind: model.FailureCycle})
+	return model.WantOutcome{State: api.WantFailed, Message: message, FailureKind: model.FailureCycle}
 }
 
 // setMissing replaces the edges from parent by edges to names, which are sorted.
@@ -265,7 +265,7 @@ func (s *wantScheduler) requestRemoteInput(input *vertex, wants []*model.Want) e
 	}
 	ancestors := input.listAncestors()
 	if cycle := s.findRemoteCycle(ancestors, input.name); cycle != nil {
-		input.inherited.parent.cycle = cycle
+		input.inherited.parent.cycle, input.inherited.parent.cycleInput = cycle, input.name
 		s.enqueue(input.inherited.parent)
 		return nil
 	}

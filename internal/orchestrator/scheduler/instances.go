@@ -22,7 +22,7 @@ const (
 
 // classifyUse returns the use for want of the valid instance in status, and the coverage with which useNow holds.
 func (s *wantScheduler) classifyUse(want *model.Want, status *model.Status) (instanceUse, coverage, error) {
-	if isStored, err := s.verifyInheritedOutput(want.Partition, status.Instance); !isStored {
+	if isStored, err := s.verifyOutput(want, status.Instance); !isStored {
 		return useAfterPoll, coverage{}, err
 	}
 	required := selectRequirement([]*model.Want{want})
@@ -191,7 +191,13 @@ func (s *wantScheduler) awaitsTaint(name string, status *model.Status) bool {
 		return false
 	}
 	s.lineage.blocked.push(newPartitionKey(name))
-	if isInvalid && (status.PendingRealm == "" || s.topology.IsClosed(status.PendingRealm)) {
+	// A run that omits the tainted input need not wait for its owner.
+	mayOmitInput := isInvalid && status.PendingRealm != "" && status.PendingRealm != s.state.Realm &&
+		slices.ContainsFunc(s.state.ActiveJobs(), func(job *model.Job) bool { return len(job.Info.OptionalInputs) > 0 })
+	if mayOmitInput {
+		s.timers.putUnlessLater(name, s.environment.RealmTime.Add(inputPollInterval))
+	}
+	if isInvalid && (status.PendingRealm == "" || s.topology.IsClosed(status.PendingRealm) || mayOmitInput && s.isUnresponsive(status.PendingRealm)) {
 		// No realm will announce it, or only one that is cut off. A closed realm also causes no rebuild of the other consumers.
 		s.taintInvalidInstance(name, status.NeedsRebuild || slices.ContainsFunc(status.UninformedRealms, s.topology.IsClosed))
 	}

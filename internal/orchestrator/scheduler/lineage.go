@@ -177,6 +177,7 @@ func (l *lineageTracker) newFacts() model.Facts {
 	}
 	facts.LacksOutput = l.core.demandOutput
 	l.deliveries = newDeliveryTracker(l.core)
+	facts.HasLaggingMirror = l.deliveries.hasLaggingMirror
 	facts.IsUndelivered, facts.Upstreams = l.deliveries.isUndelivered, l.core.config.Upstreams
 	facts.ReadUndoneRetirements = l.retirements.getUndone
 	facts.FindImport = func(stream string) (model.ImportCursor, error) { return l.core.state.Imports[stream], nil }

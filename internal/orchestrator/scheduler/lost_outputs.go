@@ -23,21 +23,28 @@ const (
 	OutputLost
 )
 
-// verifyInheritedOutput reports whether the output of the instance of the partition name may satisfy a want, and taints it if it is lost.
-// A promotion or a restore can keep the record of an output without its chunks. So those of a run that began in an earlier history are checked.
-func (s *wantScheduler) verifyInheritedOutput(name string, instance model.PartitionHead) (isStored bool, _ error) {
+// verifyOutput reports whether the output of instance may satisfy want, and taints it if it is lost.
+// Nodes can lose chunks at any time, so a want that needs a current instance has an earlier one checked again.
+// A promotion or a restore can keep the record without its chunks. So every want has a run of an earlier history checked once.
+func (s *wantScheduler) verifyOutput(want *model.Want, instance model.PartitionHead) (isStored bool, _ error) {
 	if s.environment.CheckOutput == nil || !instance.Output.IsChunked() {
 		return true, nil
 	}
-	start, err := s.lineage.ReadStart(name, instance)
-	if err != nil {
-		return false, err
+	name, required := want.Partition, want.Position
+	if !want.NeedsCurrentInstance() || want.Position < instance.Position {
+		start, err := s.lineage.ReadStart(name, instance)
+		if err != nil {
+			return false, err
+		}
+		// The check is also right if the start of the history is unreadable.
+		history, found, _ := s.environment.Reader.ReadEvent(model.HistoryStream(s.state.Realm), api.StreamEnd)
+		if found && history.Position < start.Position {
+			return true, nil
+		}
+		required = history.Position
 	}
-	// The check is also right if the start of the history is unreadable.
-	if history, found, _ := s.environment.Reader.ReadEvent(model.HistoryStream(s.state.Realm), api.StreamEnd); found && history.Position < start.Position {
-		return true, nil
-	}
-	state := s.environment.CheckOutput(model.Input{Instance: api.Instance{Partition: name, RunID: instance.RunID}, Output: instance.Output})
+	input := model.Input{Instance: api.Instance{Partition: name, RunID: instance.RunID}, Output: instance.Output}
+	state := s.environment.CheckOutput(input, required, s.state.Position)
 	if state == OutputStored {
 		return true, nil
 	}

@@ -4,19 +4,36 @@ import (
 	"slices"
 
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
+	"github.com/kolvana/realmlog/internal/orchestrator/partition"
 )
 
 // awaitsOutputs reports whether the chunks of one of inputs are still in another realm. A run would hold a slot and use its timeout meanwhile.
-func (s *wantScheduler) awaitsOutputs(name string, inputs []model.Input) (isWaiting bool) {
+// After a fetch has failed, it asks the owner once for the oldest want of target. The owner then checks the output, and rebuilds it if it is lost.
+func (s *wantScheduler) awaitsOutputs(v *vertex, target *model.Target, inputs []model.Input) (isWaiting bool, _ error) {
+	if s.environment.AwaitsOutput == nil {
+		return false, nil
+	}
+	var unrequested []string
 	for _, input := range inputs {
-		if s.environment.AwaitsOutput != nil && s.environment.AwaitsOutput(input) {
+		answer, request := s.state.FindConfirmation(input.Partition)
+		if s.environment.AwaitsOutput(input) {
 			isWaiting = true
+		} else if s.environment.LacksOutput(input) && answer.Position < target.Wants[0].Position {
+			isUnreachable, err := s.isUnreachable(partition.Realm(input.Partition))
+			if err != nil {
+				return false, err
+			}
+			isWaiting = isWaiting || !isUnreachable
+			if !isUnreachable && request == nil {
+				unrequested = append(unrequested, input.Partition)
+			}
 		}
 	}
+	s.requestAnswers(v, unrequested)
 	if isWaiting {
-		s.timers.putUnlessLater(name, s.environment.RealmTime.Add(inputPollInterval))
+		s.timers.putUnlessLater(v.name, s.environment.RealmTime.Add(inputPollInterval))
 	}
-	return isWaiting
+	return isWaiting, nil
 }
 
 // demandOutput has the chunks of input fetched, and reports whether the realm lacks them.

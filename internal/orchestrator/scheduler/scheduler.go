@@ -80,7 +80,8 @@ type Environment struct {
 	// LacksOutput starts no fetch, and is also true after one has failed. It is nil if AwaitsOutput is.
 	AwaitsOutput, LacksOutput func(input model.Input) bool
 	// CheckOutput starts or polls a check that the realm has every chunk of the local output input. Nil means OutputStored.
-	CheckOutput func(input model.Input) OutputState
+	// The result OutputStored is that of a check that has started at or after the position required. The State is at current.
+	CheckOutput func(input model.Input, required, current api.Position) OutputState
 	// HidesLineage reports whether one of realms may get the local partition, but not every other one. Nil means never.
 	HidesLineage func(realms []string, partition string) (bool, error)
 }
@@ -181,7 +182,7 @@ func (s *Scheduler) planEpoch() {
 	s.decisions = nil
 	if s.needsEpoch && !s.isDelayed(epochKey) {
 		s.epoch = s.state.Epoch
-		s.addDecision(epochKey).Add(s.state.NameEpochStream(), s.epoch, model.TypeEpochStarted, model.EpochStarted{Node: s.config.Node})
+		s.addDecision(epochKey).Add(s.state.NameEpochStream(), s.epoch, model.TypeEpochStarted, model.EpochStarted{Node: s.config.Node, ExaminesNewSources: true})
 	}
 }
 
@@ -315,4 +316,5 @@ func (s *Scheduler) setTopology(topology model.Topology) {
 	s.topology = topology
 	s.topologyPosition = s.state.Position
 	s.sampleLinkBacklogs()
+	s.sampleMirrors()
 }

@@ -69,7 +69,9 @@ func (k scanKey) isAbandoned() bool { return k.abandoned != api.LostRange{} }
 // isBounded reports whether the scan reads past events once, and so has no part in State.SourcePositions.
 func (k scanKey) isBounded() bool { return k.isAbandoned() || k.gap.Last > 0 }
 
-func (k scanKey) isOfSource(source *jobspec.Source) bool { return source.LiteralPrefix() == k.prefix }
+func (k scanKey) isOfSource(job *model.Job, source *jobspec.Source) bool {
+	return source.LiteralPrefix() == k.prefix && (k.gap.Last == 0 || k.gap.Partition == job.Info.Partition)
+}
 
 func (s *sourceScan) advance(page sourcePage) {
 	s.cursor = page.Cursor

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/orchestrator/jobspec"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
 
@@ -54,7 +55,7 @@ func (t *SourceTail) readChecks(job *model.Job) (checks []staleCheck, _ error) {
 		t.reader.topology = &topology
 	}
 	for _, key := range t.reader.listScanKeys() {
-		if !slices.ContainsFunc(job.Spec.Sources, key.isOfSource) {
+		if !slices.ContainsFunc(job.Spec.Sources, func(source *jobspec.Source) bool { return key.isOfSource(job, source) }) {
 			continue
 		}
 		scanned, err := t.readScan(job, &sourceScan{scanKey: key})
@@ -75,7 +76,7 @@ func (t *SourceTail) readScan(job *model.Job, scan *sourceScan) (checks []staleC
 			return nil, err
 		}
 		for _, source := range job.Spec.Sources {
-			if scan.isOfSource(source) {
+			if scan.isOfSource(job, source) {
 				checks = append(checks, t.reader.listSourceChecks(scan, job, source, &page)...)
 			}
 		}

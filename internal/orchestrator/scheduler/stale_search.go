@@ -179,7 +179,7 @@ func (s *staleSearcher) mayFollowJobChange(position api.Position) (bool, error) 
 func (s *staleSearcher) visitSources(scan *sourceScan, visit func(*model.Job, *jobspec.Source)) {
 	for _, job := range s.state.ActiveJobs() {
 		for _, source := range job.Spec.Sources {
-			if scan.isOfSource(source) {
+			if scan.isOfSource(job, source) {
 				visit(job, source)
 			}
 		}
@@ -209,6 +209,10 @@ func (s *staleSearcher) acceptSourcePage(scan *sourceScan, page sourcePage) {
 			search.hasUnreadPage = search.hasUnreadPage || isOutdated && s.staleWaiters.Len() > 0
 			s.visitSources(scan, func(job *model.Job, _ *jobspec.Source) { s.limitSearchedPosition(job, scan.position) })
 		}
+	case scan.gap.Last > 0 && !page.End && !scan.isComplete:
+		// So can the whole history of a new source.
+		search.hasUnreadPage = true
+		s.visitSources(scan, func(job *model.Job, _ *jobspec.Source) { s.limitSearchedPosition(job, scan.position) })
 	case !page.End && !scan.isComplete:
 		search.unreadScans = append(search.unreadScans, scan)
 	}

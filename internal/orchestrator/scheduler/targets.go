@@ -103,7 +103,8 @@ func (s *wantScheduler) examineVertex(v *vertex, target *model.Target) (*candida
 		return s.resolveTarget(v, target)
 	}
 	if v.cycle != nil {
-		s.failCycle(v.name, v.cycle)
+		// The input is built after all if another realm's part of the cycle is optional.
+		s.failUntilBuilt(v.name, v.cycleInput, model.InputFailure{Outcome: describeCycle(v.cycle), Position: s.state.Position + 1})
 	}
 	return nil, nil
 }
@@ -183,7 +184,7 @@ func (s *wantScheduler) decideOverdueWant(want *model.Want, status *model.Status
 	if status.IsInvalid {
 		return expired, nil
 	}
-	if isStored, err := s.verifyInheritedOutput(want.Partition, status.Instance); !isStored {
+	if isStored, err := s.verifyOutput(want, status.Instance); !isStored {
 		return model.WantOutcome{}, err
 	}
 	use, covered, err := s.classifyUse(want, status)
@@ -266,8 +267,8 @@ func (s *wantScheduler) prepareRun(v *vertex, target *model.Target, status *mode
 	if status.HasInstance() && !s.mayReplaceInstance(v, target, status, &ready.Resolution) {
 		return nil, nil
 	}
-	if s.awaitsOutputs(v.name, ready.Inputs) {
-		return nil, nil
+	if isWaiting, err := s.awaitsOutputs(v, target, ready.Inputs); isWaiting || err != nil {
+		return nil, err
 	}
 	if ready.hasSubstituteInput, err = s.hasSubstituteInput(ready.Inputs); err != nil {
 		return nil, err
@@ -276,7 +277,7 @@ func (s *wantScheduler) prepareRun(v *vertex, target *model.Target, status *mode
 		s.lineage.blocked.push(newPartitionKey(v.name))
 		return nil, nil
 	}
-	ready.trace = model.Trace{SourcePosition: max(covered.currentUntil, 1), HasStaleInputs: covered.isStale || ready.hasSubstituteInput}
+	ready.trace = model.Trace{SourcePosition: max(covered.currentUntil, 1), HasStaleInputs: covered.isStale}
 	if built := status.Instance; built.RunID != "" {
 		ready.trace.Replaces = &model.InstanceRecord{Instance: api.Instance{Partition: v.name, RunID: built.RunID}, Version: built.Version}
 		ready.replacedInputs = built.Inputs
@@ -321,6 +322,8 @@ func (s *wantScheduler) collectInputs(v *vertex, target *model.Target, status *m
 		return covered, false, err
 	}
 	covered = covered.intersect(s.coverVerdict(&model.Verdict{HasRealmPattern: resolution.Job.Spec.HasRealmPattern()}))
+	// What is in transit precedes the wants, although it can arrive during the run.
+	covered.isStale = covered.isStale || verdict.HasUndeliveredAncestor || verdict.HasLaggingSource || s.lineage.HasLaggingSource(resolution.Job, resolution.Parameters)
 	if s.awaitsPolledFacts(v.name, &verdict, covered, v.required) {
 		return covered, false, nil
 	}

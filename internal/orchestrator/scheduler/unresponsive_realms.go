@@ -39,15 +39,24 @@ func (s *schedulerCore) isUnresponsive(realm string) bool {
 	return hasBacklog && s.environment.Monotonic-sample.sampledAt > model.MaxContactGap || s.topology.IsCutOff(realm, s.environment.RealmTime)
 }
 
-// deliveryTracker implements model.Facts.IsUndelivered, and detects when one of its results is outdated.
+// deliveryTracker implements model.Facts.IsUndelivered and model.Facts.HasLaggingMirror, and detects when one of their results is outdated.
 type deliveryTracker struct {
 	core             *schedulerCore
 	responsiveOwners map[string]bool
 	undelivered      map[api.Instance]model.Input
+	// isLagging is keyed by realm pattern.
+	isLagging map[string]bool
 }
 
 func newDeliveryTracker(core *schedulerCore) *deliveryTracker {
-	return &deliveryTracker{core: core, responsiveOwners: make(map[string]bool), undelivered: make(map[api.Instance]model.Input)}
+	return &deliveryTracker{core: core, responsiveOwners: map[string]bool{}, undelivered: map[api.Instance]model.Input{}, isLagging: map[string]bool{}}
+}
+
+func (d *deliveryTracker) hasLaggingMirror(pattern string) bool {
+	if _, isKnown := d.isLagging[pattern]; !isKnown {
+		d.isLagging[pattern] = d.core.hasLaggingMirror(pattern)
+	}
+	return d.isLagging[pattern]
 }
 
 func (d *deliveryTracker) isUndelivered(input model.Input) bool {
@@ -63,6 +72,11 @@ func (d *deliveryTracker) isUndelivered(input model.Input) bool {
 }
 
 func (d *deliveryTracker) hasChanged() bool {
+	for pattern, wasLagging := range d.isLagging {
+		if d.core.hasLaggingMirror(pattern) != wasLagging {
+			return true
+		}
+	}
 	for owner := range d.responsiveOwners {
 		if d.core.isUnresponsive(owner) {
 			return true

@@ -102,6 +102,7 @@ func TestFailureNamesItsCause(t *testing.T) {
 		"traversal": {`echo '{"missing": ["site/../x"]}' > "$REALMLOG_RESULT"`, model.ReasonInvalidResult, `".."`},
 		"repeated":  {`echo '{"missing": ["site/given"]}' > "$REALMLOG_RESULT"`, model.ReasonInvalidResult, "repeat forever"},
 		"fifo":      {`mkfifo "$REALMLOG_OUTPUT"`, model.ReasonInvalidResult, "regular file"},
+		"long":      {`printf '{"missing": ["%0300d"]}' 0 > "$REALMLOG_RESULT"`, model.ReasonInvalidResult, "a name in missing has 300 bytes"},
 		"extension": {`echo rows > "$REALMLOG_OUTPUT.zip"`, model.ReasonInvalidResult, "realmlog-output.zip"},
 	} {
 		f.startJob(name, test.script, setInputs("given"))

@@ -20,7 +20,11 @@ import (
 	"github.com/kolvana/realmlog/internal/orchestrator/partition"
 )
 
-const maxResultBytes = 1 << 20
+const (
+	maxResultBytes = 1 << 20
+	// maxQuotedNameBytes exceeds the length of any valid partition name.
+	maxQuotedNameBytes = 255
+)
 
 var sha256Syntax = regexp.MustCompile(`^[0-9a-f]{64}$`)
 
@@ -147,6 +151,10 @@ func (r *resultFile) validateMissing(provided []model.Input) error {
 	}
 	hasNewInput := len(r.Missing) == 0
 	for _, name := range r.Missing {
+		if len(name) > maxQuotedNameBytes {
+			// The error of Validate would quote a prefix, in which no secret can be recognized.
+			return fmt.Errorf("a name in missing has %d bytes; a partition's path has at most %d", len(name), api.MaxPartitionPathBytes)
+		}
 		if err := partition.Validate(name); err != nil {
 			return err
 		}

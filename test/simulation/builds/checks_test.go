@@ -100,9 +100,7 @@ func (r *realm) checkScheduledRun(started *run) {
 		if verdict := lower.computeRunState(used); verdict.state == stateInvalid {
 			r.reportViolation("run_invalid_input", "%s reads %s, which is %s", started, used, verdict)
 		}
-		if current := planned.findInstance(used.partition); current != used && planned.hasRunFact(used, factRunSucceeded) {
-			r.reportViolation("run_replaced_input", "%s reads %s, but the current instance is %v", started, used, current)
-		}
+		r.checkInputInstance(started, used)
 	}
 	r.checkInputNames(started, lower, upper)
 	if previous := r.takeSnapshot().findInstance(started.partition); previous != nil && upper.computeRunState(previous) == stateFresh {
@@ -284,7 +282,7 @@ func (r *realm) checkFailedWant(ended *want, answer api.Want) {
 			}
 			// A new want starts at attempt 1, but can join the attempts that another realm has yet to report.
 			isLater := f.serial > ended.serial || name != ended.partition
-			return isLater && (name.realm() != r.name || lower.compareTrace(f.run).state == stateFresh)
+			return isLater && (name.realm() != r.name || lower.compareTrace(f.run).state == stateFresh || f.run.hasHeldInput)
 		}) != nil {
 			return
 		}
@@ -351,7 +349,7 @@ func (r *realm) checkPartition(name partitionName) {
 	}
 	lower := r.newCurrentOracle()
 	instance := lower.facts.findInstance(name)
-	if instance == nil || output.RunID != instance.id || string(output.Data) != instance.output {
+	if instance == nil || output.RunID != instance.id || output.URI == "" && string(output.Data) != instance.output {
 		r.reportViolation("output_instance", "%s returns the output of run %s for %s, whose instance is %v", r.name, output.RunID, name, instance)
 	} else if verdict := lower.computeRunState(instance); verdict.state == stateInvalid || verdict.state == stateStale && output.Outdated == "" {
 		r.reportViolation("output_"+verdict.state.String(), "%s returns the output of %s, and does not say that it is %s", r.name, instance, verdict)

@@ -32,6 +32,9 @@ const (
 	// featureOperations adds requests for all sites and cancels of their runs, and featureCanaries staged definitions and rollbacks. No seed draws them.
 	featureOperations feature = "operations"
 	featureCanaries   feature = "canaries"
+	// featureFinalCut ends the workload with a long cut, and with featureLargeOutputs the outputs of headquarters arrive after their records. No seed draws them.
+	featureFinalCut     feature = "final_cut"
+	featureLargeOutputs feature = "large_outputs"
 )
 
 var featureProbabilities = []struct {

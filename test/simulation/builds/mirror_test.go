@@ -105,6 +105,7 @@ func (m *mirror) advance() {
 		return
 	}
 	m.reportedEnd, m.lastContact = m.origin.view().Position(), new(r.clock.read())
+	r.fetchOutputs()
 	if m.isCurrent() {
 		return
 	}

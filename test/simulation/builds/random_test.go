@@ -82,5 +82,8 @@ func (f *fleet) runPipeline() {
 			stop()
 		}
 	})
+	if f.isActive(featureFinalCut) {
+		f.requireBuildsInACut()
+	}
 	f.requireConvergence()
 }

@@ -46,6 +46,9 @@ type realm struct {
 	restoreSerial int
 	// lastExportTime is when a partition of headquarters last became readable.
 	lastExportTime time.Duration
+	// fetchedRunIDs has the runs of headquarters whose chunks a site holds. The last of them arrived at lastFetchTime.
+	fetchedRunIDs map[string]bool
+	lastFetchTime time.Duration
 
 	store     *store
 	exporter  *replica.Exporter
@@ -196,6 +199,9 @@ func (r *realm) decideProposal(proposed *proposal, planned snapshot) appendAnswe
 // startNode starts an orchestrator that has no state and takes itself for the leader.
 func (r *realm) startNode() {
 	name, nonceCount, stateMachine := r.generateID("n"), 0, r.store.machine
+	if r.fetchedRunIDs == nil {
+		r.fetchedRunIDs = map[string]bool{}
+	}
 	var upstreams []string
 	if r.name != headquarters {
 		upstreams = []string{headquarters}
@@ -208,7 +214,7 @@ func (r *realm) startNode() {
 			nonceCount++
 			return fmt.Sprint(name, "s", nonceCount)
 		},
-		AreExported: r.exporter.ArePartitionsExported, HidesLineage: r.exporter.HidesLineage,
+		AreExported: r.exporter.ArePartitionsExported, HidesLineage: r.exporter.HidesLineage, AwaitsOutput: r.lacksOutput, LacksOutput: r.lacksOutput,
 		ReadBuildState:      stateMachine.ReadBuildState,
 		ListAbandonedRanges: func() []api.LostRange { return stateMachine.View().ListLostRanges() },
 		ReadView: func() orchestrator.StoreView {

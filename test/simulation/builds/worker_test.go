@@ -99,7 +99,7 @@ func (e *execution) computeOutcome() model.RunOutcome {
 	executed.output = computeOutput(executed.job, executed.partition, events, inputOutputs)
 	digest := model.NewOutputDigest()
 	_, _ = digest.Write([]byte(executed.output))
-	return model.RunOutcome{State: api.RunSucceeded, Output: digest.Describe()}
+	return model.RunOutcome{State: api.RunSucceeded, Output: e.describeOutput(digest.Describe())}
 }
 
 func (e *execution) reportOutcome(outcome model.RunOutcome) {

@@ -1,0 +1,146 @@
+package builds
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
+	"github.com/kolvana/realmlog/test/simulation"
+)
+
+func TestCutOffSiteBuildsFromWhatItHolds(t *testing.T) {
+	simulation.RunSeeds(t, 60, func(t *testing.T, seed uint64) { runFleet(t, seed, (*fleet).runWithFinalCut) })
+}
+
+func TestSeedsReachHeldInstances(t *testing.T) {
+	missing := []string{"cut_off_wants", "input/undelivered_successor", "input/failed_rebuild"}
+	for seed := uint64(1); seed <= 1000 && len(missing) > 0 && !t.Failed(); seed++ {
+		counts := runFleet(t, seed, (*fleet).runWithFinalCut).counts
+		missing = slices.DeleteFunc(missing, func(name string) bool { return counts[name] > 0 })
+	}
+	require.Empty(t, missing)
+}
+
+func (f *fleet) runWithFinalCut() {
+	f.drawFeatures()
+	// The oracle does not model a restore of chunks, or an optional input that is omitted for lack of them.
+	f.features = slices.DeleteFunc(f.features, func(drawn feature) bool { return drawn == featureRestores })
+	f.features = append(f.features, featureSites, featureSources, featureFinalCut)
+	if !f.isActive(featureOptionalInputs) {
+		f.features = append(f.features, featureLargeOutputs)
+	}
+	f.runPipeline()
+}
+
+// describeOutput makes the outputs of headquarters chunked with featureLargeOutputs.
+func (r *realm) describeOutput(output *api.Output) *api.Output {
+	if r.isHeadquarters() && r.isActive(featureLargeOutputs) {
+		output.URI = api.ChunkTree{Root: strings.Repeat("0", 64)}.FormatURI(output.SHA256)
+	}
+	return output
+}
+
+func (r *realm) lacksOutput(input model.Input) bool {
+	return input.Output.IsChunked() && !r.isHeadquarters() && !r.fetchedRunIDs[input.RunID]
+}
+
+// fetchOutputs delivers the chunks of current instances. Those of a replacement take longer, so that a cut often interrupts them.
+func (r *realm) fetchOutputs() {
+	if r.isHeadquarters() || !r.isActive(featureLargeOutputs) {
+		return
+	}
+	facts := r.takeSnapshot()
+	for _, recorded := range facts[headquarters] {
+		instance := recorded.run
+		if recorded.kind != factRunSucceeded || r.fetchedRunIDs[instance.id] || facts.findInstance(instance.partition) != instance {
+			continue
+		}
+		if !r.hasFaults || r.DrawBool(0.02) || instance.scheduled.Replaces == nil && r.DrawBool(0.5) {
+			r.fetchedRunIDs[instance.id], r.lastFetchTime = true, r.Now()
+		}
+	}
+}
+
+func (r *realm) holdsOutput(instance *run) bool {
+	return r.isHeadquarters() || instance.partition.realm() == r.name || !r.isActive(featureLargeOutputs) || r.fetchedRunIDs[instance.id]
+}
+
+// findHeldInstance returns the last instance in facts whose output the realm has, or nil.
+func (r *realm) findHeldInstance(facts snapshot, name partitionName) *run {
+	if found := facts.findLast(name.realm(), func(f *fact) bool {
+		return f.kind == factRunSucceeded && f.run.partition == name && r.holdsOutput(f.run)
+	}); found != nil {
+		return found.run
+	}
+	return nil
+}
+
+// checkInputInstance verifies that started reads the latest instance that the realm holds, and an earlier one only in a cut.
+func (r *realm) checkInputInstance(started, used *run) {
+	planned := started.planned
+	if !r.holdsOutput(used) {
+		r.reportViolation("run_undelivered_input", "%s reads %s, whose output has not arrived", started, used)
+	}
+	if failed := planned.findLastRun(used.partition, factRunFailed); failed != nil && failed == planned.findLastRun(used.partition, factRunScheduled) {
+		r.counts["input/failed_rebuild"]++
+	}
+	current := planned.findInstance(used.partition)
+	switch {
+	case current == used || !planned.hasRunFact(used, factRunSucceeded):
+	case !r.holdsOutput(current) && r.hasHadCut && r.findHeldInstance(planned, used.partition) == used:
+		r.counts["input/undelivered_successor"]++
+		started.hasHeldInput = true
+	case r.isActive(featureLargeOutputs) && r.hasHadCut && r.Now() < r.lastFetchTime+maxPollDelay:
+		// The chunks of a later instance have arrived since the last poll.
+	default:
+		r.reportViolation("run_replaced_input", "%s reads %s, but the current instance is %v", started, used, current)
+	}
+}
+
+// requireBuildsInACut cuts one link, and requires an outcome for each partition whose inputs its site holds or can build.
+func (f *fleet) requireBuildsInACut() {
+	var requests []*wantRequest
+	cut := f.drawLink()
+	f.runStep(0, func() {
+		f.hasHadCut = true
+		cut.setState(false)
+		cut.ageContacts()
+	})
+	f.runStep(time.Second, func() {
+		for _, name := range f.partitions {
+			if site := cut.site(); name.realm() == site.name && site.canBuildWithoutUplink(name) {
+				requests = append(requests, site.createWant(name, 0))
+				f.counts["cut_off_wants"]++
+			}
+		}
+	})
+	f.waitUntil("liveness_cut_off", func() string {
+		if len(f.calls) > 0 {
+			return "a client's request has no answer"
+		}
+		for _, request := range requests {
+			// A fault can lose the append of a want.
+			if request.outcome == nil && cut.site().wants[request.ID] != nil {
+				return fmt.Sprintf("want %s for %s is open, although its site holds every input", request.ID, request.Partition)
+			}
+		}
+		return ""
+	})
+}
+
+func (r *realm) canBuildWithoutUplink(name partitionName) bool {
+	facts := r.takeSnapshot()
+	if name.realm() != r.name {
+		held, upper := r.findHeldInstance(facts, name), r.newUpperBound()
+		return held != nil && r.mapReadablePartitions()[name] && upper.computeRunState(held) != stateInvalid
+	}
+	return !slices.ContainsFunc(facts.listDependencies(facts.findJob(name).job, name), func(needed dependency) bool {
+		return needed.kind != inputOptional && !r.canBuildWithoutUplink(needed.partition)
+	})
+}
