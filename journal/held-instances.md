@@ -19,4 +19,7 @@ Whether an instance is undelivered changes without an event. The scheduler remem
 **Catch-up.** The first plan was a timeout on each request for an input. The request is canceled once its want proceeds, so a run that waits for a slot would start the timeout again.
 Instead, a realm is unresponsive while it has not confirmed the position that the local log had 30 s ago. The time of a cut does not count, so a want directly after a short one still waits for the current input.
 
+**Wrong guess.** I took the staleness of a held input to be enough for the flag. The simulation, with chunks that arrive late, found a want without it in 1 of 1,500 seeds: the cut ended during the run, and the staleness
+then looked like a change after the want. A run now records that its lineage had something in transit.
+
 **Not covered.** An input that the site has never held, such as tomorrow's `model/{day}`, and a new constant input that headquarters has not built.

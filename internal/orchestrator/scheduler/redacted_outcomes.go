@@ -36,7 +36,7 @@ func (s *schedulerCore) endWant(batch *model.Batch, want *model.Want, outcome mo
 		redacted.Message = model.FormatMessage("%s; want %s in realm %s has the full message", redacted.Message, causeID, s.state.Realm)
 	}
 	batch.EndWant(want.ID, redacted)
-	batch.CreateWant(causeID, model.WantCreated{Partition: want.Partition, Source: model.SourceRemote, ExpiresAt: want.ExpiresAt})
+	batch.CreateWant(causeID, model.WantCreated{Partition: want.Partition, Source: model.SourceRemote, ExpiresAt: want.ExpiresAt, Tick: want.Tick})
 	batch.EndWant(causeID, outcome)
 }
 

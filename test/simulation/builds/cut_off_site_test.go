@@ -18,6 +18,14 @@ func TestCutOffSiteBuildsFromWhatItHolds(t *testing.T) {
 	simulation.RunSeeds(t, 60, func(t *testing.T, seed uint64) { runFleet(t, seed, (*fleet).runWithFinalCut) })
 }
 
+// In seed 207, a want has lost its stale flag because the cut ended during its run. In seed 2385, a want of an early tick
+// has failed on a hidden input, and was repeated before that tick was due. In seed 3622, a site has tainted an optional input.
+func TestCutOffSiteSeedsThatHaveFailed(t *testing.T) {
+	for _, seed := range []uint64{207, 2385, 3622} {
+		runFleet(t, seed, (*fleet).runWithFinalCut)
+	}
+}
+
 func TestSeedsReachHeldInstances(t *testing.T) {
 	missing := []string{"cut_off_wants", "input/undelivered_successor", "input/failed_rebuild"}
 	for seed := uint64(1); seed <= 1000 && len(missing) > 0 && !t.Failed(); seed++ {
