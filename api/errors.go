@@ -45,6 +45,7 @@ type Error struct {
 	// Lost is set for a CodeFailedPrecondition whose request refers to another history.
 	Lost *LostRange `json:"lost,omitempty"`
 	// RewoundToken is set if Lost concerns Progress.Processed. It replaces that token once the results of the range are discarded.
+	// With a Gap, it is the token that continues a replay of the merged order after the lost events.
 	RewoundToken Token `json:"rewound_token,omitempty"`
 	// Gap is set for CodeEventsLost.
 	Gap *Gap `json:"gap,omitempty"`

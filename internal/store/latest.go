@@ -14,7 +14,7 @@ func (s *Store) ReadLatest(ctx context.Context, request api.ReadLatestRequest) (
 	if err := machine.ResolveLatestRequest(&request); err != nil {
 		return page, err
 	}
-	err = s.readCommitted(ctx, request.Stale, func(view *machine.View) error {
+	err = s.readStreams(ctx, request.StreamPrefix, request.Stale, func(view *machine.View) error {
 		readPage := func() (byteCount int, err error) {
 			err = budget.ReadRepeatablePage(ctx, request.Limit, func(limit budget.PageLimit) (_ int, err error) {
 				page, err = view.ReadLatestWithin(request, limit.MaxBytes)

@@ -35,6 +35,7 @@ func (s *Store) ReadStream(ctx context.Context, request api.ReadStreamRequest) (
 	plan := readPlan{isStale: request.Stale, allowsRemoteMirrors: true, minPosition: request.MinPosition}
 	plan.checkStart = func(view *machine.View) error { return view.CheckStreamStart(request) }
 	plan.realm, _ = api.SplitStream(request.Stream)
+	plan.streamPrefix = &request.Stream
 	if request.Wait && !request.Backward {
 		plan.watchKey, plan.interval = watchKey{name: request.Stream}, recheckInterval
 	}
@@ -73,6 +74,9 @@ func (s *Store) ReadEvents(ctx context.Context, request api.ReadEventsRequest) (
 	}
 	plan := readPlan{realm: request.Realm, isStale: request.Stale, allowsRemoteMirrors: true, minPosition: request.MinPosition}
 	plan.checkStart = func(view *machine.View) error { return view.CheckReplayStart(request) }
+	if request.Realm != "" {
+		plan.streamPrefix = new(request.Realm + "/")
+	}
 	if request.Wait && !request.Backward {
 		plan.watchKey, plan.interval = watchKey{name: request.Filter.LiteralPrefix(), isPrefix: true}, recheckInterval
 		if request.Realm != "" && !strings.HasPrefix(plan.watchKey.name, request.Realm+"/") {
@@ -140,7 +144,7 @@ func (s *Store) ListStreams(ctx context.Context, request api.ListStreamsRequest)
 	if err := machine.ResolveListRequest(&request); err != nil {
 		return list, err
 	}
-	err = s.readCommitted(ctx, request.Stale, func(view *machine.View) error {
+	err = s.readStreams(ctx, request.Prefix, request.Stale, func(view *machine.View) error {
 		return budget.ReadRepeatablePage(ctx, request.Limit, func(budget.PageLimit) (_ int, err error) {
 			list, err = view.ListStreamsWithEarlyResults(request, s.loadPriorityChain)
 			return len(list.Streams) * api.MaxStreamBytes, err
@@ -173,6 +177,8 @@ type readPlan struct {
 	minPosition api.Position
 	// allowsRemoteMirrors lets a node with a full disk read through its peers. With usesRemoteMirrors it skips the local attempt.
 	allowsRemoteMirrors, usesRemoteMirrors bool
+	// streamPrefix, unless it is nil, selects the mirrors that must pass View.CheckRefilled.
+	streamPrefix *string
 	// checkStart, unless it is nil, ends the wait for a minPosition of a replaced history.
 	checkStart func(*machine.View) error
 	// A read with a non-zero interval is repeated until it is complete: after
@@ -194,6 +200,12 @@ func (s *Store) readCommitted(ctx context.Context, isStale bool, read func(*mach
 	return s.runRead(ctx, readPlan{isStale: isStale, allowsRemoteMirrors: true}, func(view *machine.View, _ bool) (bool, error) { return true, read(view) })
 }
 
+// readStreams is readCommitted for a read of the streams with prefix.
+func (s *Store) readStreams(ctx context.Context, prefix string, isStale bool, read func(*machine.View) error) error {
+	plan := readPlan{isStale: isStale, allowsRemoteMirrors: true, streamPrefix: &prefix}
+	return s.runRead(ctx, plan, func(view *machine.View, _ bool) (bool, error) { return true, read(view) })
+}
+
 // runRead returns nil or an *api.Error.
 func (s *Store) runRead(ctx context.Context, plan readPlan, attempt readAttempt) error {
 	// The wait for minPosition and the read must use the same copy, even if space is freed between them.
@@ -204,6 +216,10 @@ func (s *Store) runRead(ctx context.Context, plan readPlan, attempt readAttempt)
 	err := s.admitRead(ctx, plan.isStale)
 	if err == nil && plan.minPosition > 0 {
 		err = s.waitForPosition(ctx, plan)
+	}
+	// The orchestrator keeps building from a shorter mirror, and a waiting read claims no end.
+	if err == nil && plan.streamPrefix != nil && !plan.isStale && plan.interval == 0 && budget.ClientFrom(ctx) != nil {
+		err = s.machine.View().CheckRefilled(*plan.streamPrefix)
 	}
 	if err == nil && plan.interval > 0 {
 		err = s.repeatRead(ctx, plan, attempt)

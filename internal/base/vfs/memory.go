@@ -197,6 +197,9 @@ func (m *Memory) Rename(oldPath, newPath string) error {
 		if target == nil {
 			return fs.ErrNotExist
 		}
+		if replaced := target.entries[filepath.Base(newPath)]; replaced != nil && replaced != node && len(replaced.entries) > 0 {
+			return syscall.ENOTEMPTY
+		}
 		change := entryChange{filepath.Base(oldPath): nil}
 		if source != target {
 			source.changeEntries(change)

@@ -11,6 +11,7 @@ import (
 	"github.com/kolvana/realmlog/internal/base/bincodec"
 	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/log/archive"
+	"github.com/kolvana/realmlog/internal/log/history"
 )
 
 // gapError is an archiveError with api.CodeEventsLost.
@@ -68,8 +69,29 @@ func (v *View) addResumeCursor(request *api.ReadEventsRequest, err *error) {
 		}
 	}
 	resumable := newGapError(gap)
-	resumable.refusal.Message += fmt.Sprintf("; the replay continues after %d, in history %s", gap.ResumeAfter, api.CurrentHistory)
+	if resumable.refusal.RewoundToken = v.findTokenAfter(request, gap); resumable.refusal.RewoundToken != "" {
+		resumable.refusal.Message += fmt.Sprintf("; the replay continues with token %s", resumable.refusal.RewoundToken)
+	} else {
+		resumable.refusal.Message += fmt.Sprintf("; the replay continues after %d, in history %s", gap.ResumeAfter, api.CurrentHistory)
+	}
 	*err = resumable
+}
+
+// findTokenAfter returns the token with which the merged replay request passes gap and no event of another origin.
+// It is empty for another replay, and for a gap of the merged order or of an archive, which no point can name.
+func (v *View) findTokenAfter(request *api.ReadEventsRequest, gap api.Gap) api.Token {
+	token, err := history.DecodeAnyToken(request.Token)
+	index := v.state.findHistory(gap.Log)
+	if err != nil || request.Realm != "" || v.priorityRules != nil || gap.Log == MergeLogName || index >= 0 && v.state.histories[index].IsArchive() {
+		return ""
+	}
+	if token.IsBare {
+		token = history.Token{History: token.History, Cursor: token.Cursor, Offset: token.Offset, IsCompact: true}
+	} else if request.Token == "" {
+		token = history.Token{History: request.History, Cursor: request.After, IsCompact: request.After > 0}
+	}
+	token.AdvanceTo(history.Point{Realm: gap.Log, History: api.CurrentHistory, Position: gap.Last})
+	return token.Encode()
 }
 
 // findMergedCursorAfter returns the first cursor after which a merged replay needs no position of gap.

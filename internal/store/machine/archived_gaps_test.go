@@ -102,3 +102,37 @@ func TestMirrorContinuesAfterEventsThatItsOriginHasDeletedAndNoSourceHas(t *test
 		})
 	}
 }
+
+func TestMergedReplayThatContinuesWithTheTokenOfAGapSkipsNoOtherRealm(t *testing.T) {
+	r := newArchivedRealm(t)
+	r.Mirror(r.site, 100)
+	r.AppendEvents("within-the-gap", 3)
+	r.Mirror(r.site, 1200)
+	r.Commit(r.uploadView())
+	r.Commit(machine.EncodeRelease("site.0", r.View().ArchivedLog("site.0").Catalog.End))
+	manifest := r.SaveCheckpoint()
+	require.NoError(t, r.DropReleased())
+	r.restartWith(new(objectstoretest.Memory), manifest)
+	r.repairArchive()
+	ownEvents := r.Replay(api.ReadEventsRequest{Realm: r.Realm})
+
+	for _, tokenFormat := range []api.TokenFormat{api.TokenFull, api.TokenCompact} {
+		ownCount, gapCount := 0, 0
+		for request, isEnd := (api.ReadEventsRequest{TokenFormat: tokenFormat}), false; !isEnd; {
+			page, err := r.View().ReadEvents(request)
+			if err != nil {
+				gapCount++
+				require.Equal(t, 1, gapCount, err)
+				page.Token = api.AsError(err, "").RewoundToken
+			}
+			for _, stored := range page.Events {
+				if origin, _ := api.SplitStream(stored.Stream); origin == r.Realm {
+					ownCount++
+				}
+			}
+			request.Token, isEnd = page.Token, page.End
+		}
+		require.Equal(t, 1, gapCount)
+		require.Len(t, ownEvents, ownCount)
+	}
+}
