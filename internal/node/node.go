@@ -47,13 +47,15 @@ type node struct {
 	roles       store.Roles
 	isContinued bool
 	options     Options
-	environment environment
-	listeners   listeners
-	authority   *auth.Authority
-	directory   *directory.Directory
-	audit       *audit.Trail
-	memory      memory.Budget
-	budget      *budget.Budget
+	environment *environment
+	// previousClock is that of the role that this process served before.
+	previousClock consensus.SavedClock
+	listeners     listeners
+	authority     *auth.Authority
+	directory     *directory.Directory
+	audit         *audit.Trail
+	memory        memory.Budget
+	budget        *budget.Budget
 
 	peers, links *transport.Endpoint
 	store        *store.Store
@@ -75,12 +77,14 @@ type node struct {
 // Run serves until ctx is done, and then transfers leadership before it stops.
 // It returns the error of the first component that fails.
 func Run(ctx context.Context, config Config, options Options) error {
+	environment := new(environment)
+	var previousClock consensus.SavedClock
 	for isContinued := false; ; {
 		served, err := config.selectServedRealm()
 		if err != nil {
 			return err
 		}
-		n := &node{config: served, roles: config.describeRoles(), isContinued: isContinued, options: options}
+		n := &node{config: served, roles: config.describeRoles(), isContinued: isContinued, options: options, environment: environment, previousClock: previousClock}
 		if err = n.serveRealm(ctx); !errors.Is(err, store.ErrRoleChanged) && !errors.Is(err, store.ErrRecovering) {
 			return err
 		}
@@ -89,6 +93,9 @@ func Run(ctx context.Context, config Config, options Options) error {
 		}
 		slog.Warn("restarting", "reason", err)
 		isContinued = n.store != nil && n.store.CanContinue()
+		if n.store != nil {
+			previousClock = n.store.Consensus().SaveClock()
+		}
 	}
 }
 
@@ -136,7 +143,7 @@ func (n *node) openComponents() (err error) {
 		FS: &n.environment.disk, Directory: config.DataDirectory, Now: n.environment.now,
 		Realm: config.Realm, Node: config.Node, Members: config.Members, Roles: n.roles, Network: peers,
 		Consensus: consensus.Config{
-			IsContinued: n.isContinued, CommitInterval: config.CommitInterval, ClockStepDelay: config.ClockStepDelay,
+			IsContinued: n.isContinued, PreviousClock: n.previousClock, CommitInterval: config.CommitInterval, ClockStepDelay: config.ClockStepDelay,
 			HasLinks: n.listeners.link != nil || len(config.Uplinks) > 0,
 		},
 		Resources: indexedlog.ResourceOptions{Memory: n.memory},
