@@ -71,7 +71,11 @@ func (q *query) diagnosePartition(name string, readInput model.HeadReader, needs
 		readHead = ignoreUnknownRealms(readInput)
 		matchRealms = func(pattern string) ([]string, error) { return q.reader.MatchDeclaredRealms(owner, pattern) }
 	}
-	result.Resolution, err = jobs.ResolveRun(readHead, name, result.Head, discoveredInputs, definedJobs, matchRealms)
+	evaluator, err := q.loadEvaluator(q.config.Realm)
+	if err != nil {
+		return result, err
+	}
+	result.Resolution, err = jobs.ResolveRun(readHead, name, result.Head, discoveredInputs, evaluator.NewJobFinder(partition.Realm(name), definedJobs), matchRealms)
 	q.cost += (len(result.Inputs) + len(result.Missing)) / inputsPerRead
 	return result, err
 }

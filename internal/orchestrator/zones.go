@@ -1,34 +1,57 @@
 package orchestrator
 
 import (
+	"math"
+	"slices"
+
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/format"
+	"github.com/kolvana/realmlog/internal/orchestrator/jobspec"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 	"github.com/kolvana/realmlog/internal/orchestrator/partition"
 )
 
-// resolveZone returns the range of a backfill or taint with the time zone of its
-// partitions' schedule, if that changes its names. The stored request is then independent of later job definitions.
+// resolveZone returns the range of a backfill or taint with as much of its partitions' partition.LocalTime
+// as changes its names. The stored request is then independent of later job definitions.
 func (q *query) resolveZone(text string) (string, error) {
-	zoned, owner := text, partition.Realm(text)
-	// The owner may not have imported yet a job that this realm publishes for it.
-	for _, realm := range []string{owner, q.config.Realm} {
-		var err error
-		zoned = partition.InferZone(zoned, func(name string) (zone string) {
-			err = q.withState(realm, func(state *model.State) { zone = state.DefinedJobs().FindZone(name) })
-			return zone
-		})
-		if api.IsTransient(err) {
-			return text, err
-		}
+	localized, err := jobspec.LocalizeRange(text, q.findRangeJob)
+	if err != nil {
+		return text, err
 	}
-	if !partition.HasZone(zoned) || zoned != text && countNames(zoned) == countNames(text) {
-		return text, nil
+	if localized != text {
+		localized = partition.SimplifyRange(localized, api.MaxBackfillPartitions)
 	}
-	return zoned, nil
+	if _, local := partition.SplitLocalTime(localized); local.Layout == "" {
+		return localized, nil
+	}
+	if _, err := partition.ParseRealmRange(localized, math.MaxInt32); err != nil {
+		return text, err
+	}
+	status, err := q.readConfirmedStatus()
+	if err != nil {
+		return text, err
+	}
+	owner := partition.Realm(text)
+	if status.FormatVersion < int(format.V4) {
+		owner = status.Realm
+	} else if !slices.ContainsFunc(status.Links, func(link api.LinkStatus) bool {
+		return link.Realm == owner && 0 < link.FormatVersion && link.FormatVersion < int(format.V4)
+	}) {
+		return localized, nil
+	}
+	return text, api.Errorf(api.CodeFailedPrecondition, "the local times of partition range %.255q need format version %d; upgrade every node of realm %q, "+
+		"or request the times before and after the change of daylight saving separately, with their offsets in place of %%z", text, format.V4, owner)
 }
 
-// countNames returns 0 for an invalid range.
-func countNames(text string) int {
-	names, _ := partition.ParseRange(text, api.MaxBackfillPartitions)
-	return names.Len()
+// findRangeJob is a jobspec.JobFinder.
+func (q *query) findRangeJob(name string) (spec *jobspec.Spec, _ error) {
+	// The owner may not have imported yet a job that this realm publishes for it.
+	for _, realm := range []string{partition.Realm(name), q.config.Realm} {
+		if err := q.withState(realm, func(state *model.State) { spec = state.DefinedJobs().FindSpec(name) }); api.IsTransient(err) {
+			return nil, err
+		} else if spec != nil {
+			break
+		}
+	}
+	return spec, nil
 }

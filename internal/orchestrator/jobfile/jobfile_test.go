@@ -89,6 +89,7 @@ func TestZeroIsNotReadAsTheDefault(t *testing.T) {
 	for addition, expected := range map[string]string{
 		"    max_attempts: 0":   ":6: max_attempts must not be 0",
 		"    retry_backoff: 0s": ":6: retry_backoff must not be 0",
+		"    rebuild_delay: 0s": ":6: rebuild_delay must not be 0",
 		"    schedule:\n      cron: '@daily'\n      partition: forecast/%d\n      catch_up: 0": ":9: schedule.catch_up must not be 0",
 	} {
 		_, err := Parse("jobs.yaml", []byte(validFile+addition))

@@ -14,6 +14,7 @@ func checkExplicitZeros(root *yaml.Node) error {
 		Jobs []struct {
 			MaxAttempts  *int          `yaml:"max_attempts"`
 			RetryBackoff *api.Duration `yaml:"retry_backoff"`
+			RebuildDelay *api.Duration `yaml:"rebuild_delay"`
 			Schedule     struct {
 				CatchUp *int `yaml:"catch_up"`
 			}
@@ -29,6 +30,8 @@ func checkExplicitZeros(root *yaml.Node) error {
 			key, advice = "max_attempts", "1 for no retry"
 		case isExplicitZero(job.RetryBackoff):
 			key, advice = "retry_backoff", "1ms for an immediate retry"
+		case isExplicitZero(job.RebuildDelay):
+			key, advice = "rebuild_delay", "1ms for an immediate rebuild"
 		case isExplicitZero(job.Schedule.CatchUp):
 			key, advice = "schedule.catch_up", "1 to fire only the latest tick"
 		default:

@@ -1,9 +1,9 @@
 package jobspec
 
 import (
+	"cmp"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/orchestrator/partition"
@@ -16,8 +16,8 @@ type InputScope struct {
 	Job    *Spec
 	Realm  string
 	Values map[string]string
-	// FindZone returns the time zone of a partition's name, or "".
-	FindZone func(name string) string
+	// FindJob may be nil.
+	FindJob JobFinder
 	// MatchRealms returns the realms for a pattern such as "site-*".
 	MatchRealms func(pattern string) ([]string, error)
 	// isSample is true while a definition is validated. An empty input fails only a want, because a stored job may have one.
@@ -25,15 +25,21 @@ type InputScope struct {
 }
 
 // ExpandInputs returns the partitions that templates name.
-func (s InputScope) ExpandInputs(templates []string) (inputs []string, _ error) {
+// It continues after a transient error of FindJob, so that the reads of all realms start at once.
+func (s InputScope) ExpandInputs(templates []string) (inputs []string, transientErr error) {
 	for _, template := range templates {
 		ranges, err := s.listRanges(template)
-		if err != nil {
+		if api.IsTransient(err) {
+			transientErr = err
+		} else if err != nil {
 			return nil, err
 		}
 		for _, text := range ranges {
-			names, err := partition.ParseRange(partition.InferZone(text, s.FindZone), api.MaxRunInputs)
-			if err != nil {
+			names, err := s.parseRange(text)
+			if api.IsTransient(err) {
+				transientErr = err
+				continue
+			} else if err != nil {
 				return nil, err
 			}
 			if names.Len() == 0 && !s.isSample {
@@ -45,30 +51,55 @@ func (s InputScope) ExpandInputs(templates []string) (inputs []string, _ error) 
 			}
 		}
 	}
-	return inputs, nil
+	return inputs, transientErr
 }
 
 // listRanges returns one REALM/PATH range, or one per realm that the pattern in template matches.
 // An offset counts in the time zone of the partitions that it leads to, or else in that of the job.
 func (s InputScope) listRanges(template string) ([]string, error) {
-	shifter := timeShifter{clock: localClock{time.UTC}}
-	if s.Job != nil {
-		shifter = timeShifter{clock: s.Job.clock, job: s.Job}
+	calendar := newInputCalendar(s, template)
+	ranges, err := s.substituteRanges(template, calendar)
+	if err != nil {
+		return nil, err
+	} else if !calendar.dependsOnZone {
+		return ranges, nil
 	}
-	ranges, err := s.substituteRanges(template, &shifter)
-	if err != nil || !shifter.hasShifted {
-		return ranges, err
+	names, local := partition.SplitLocalTime(ranges[0])
+	if sample, isValid := partition.NewSample(names); isValid {
+		if calendar.inputJob, err = s.findJob(sample.Name); err != nil {
+			return nil, err
+		}
 	}
-	if zone := partition.FindRangeZone(ranges[0], s.FindZone); zone != "" {
-		if shifter.clock.location, err = timezone.Load(zone); err != nil {
+	if zone := cmp.Or(local.Zone, calendar.inputJob.TimeZone()); zone != "" {
+		if calendar.clock.location, err = timezone.Load(zone); err != nil {
 			return nil, api.AsError(err, api.CodeInvalidArgument)
 		}
 	}
-	return s.substituteRanges(template, &shifter)
+	return s.substituteRanges(template, calendar)
 }
 
-func (s InputScope) substituteRanges(template string, shifter *timeShifter) (ranges []string, _ error) {
-	text, err := partition.SubstituteTimes(template, s.Values, shifter.shiftValue)
+func (s InputScope) findJob(name string) (*Spec, error) {
+	if s.FindJob == nil {
+		return nil, nil
+	}
+	return s.FindJob(name)
+}
+
+// parseRange parses a result of listRanges.
+func (s InputScope) parseRange(text string) (partition.Range, error) {
+	if names, local := partition.SplitLocalTime(text); s.isSample && local.Zone == "" && strings.Contains(text, partition.OffsetVerb) {
+		// The job of the input is unknown until a want.
+		text = partition.LocalTime{Zone: "UTC"}.AppendTo(names)
+	}
+	localized, err := LocalizeRange(text, s.findJob)
+	if err != nil {
+		return partition.Range{}, err
+	}
+	return partition.ParseInputRange(localized)
+}
+
+func (s InputScope) substituteRanges(template string, calendar *inputCalendar) (ranges []string, _ error) {
+	text, err := partition.SubstituteTimes(template, s.Values, calendar)
 	if err != nil {
 		return nil, api.AsError(err, api.CodeInvalidArgument)
 	}
@@ -93,46 +124,6 @@ func (s InputScope) substituteRanges(template string, shifter *timeShifter) (ran
 	return ranges, err
 }
 
-var (
-	// localFormats are those of the hours and minutes that any variable may have. compactFormats is keyed by variable.
-	localFormats = []*timeFormat{
-		newTimeFormat("%Y-%m-%dT%H"), newTimeFormat("%Y-%m-%dT%H%z"), newTimeFormat("%Y-%m-%dT%H:%M"), newTimeFormat("%Y-%m-%dT%H:%M%z"),
-	}
-	compactFormats = map[string][]*timeFormat{"hour": {newTimeFormat("%Y%m%d%H")}, "minute": {newTimeFormat("%Y%m%d%H%M")}}
-)
-
-// timeShifter computes the offsets that depend on a time zone or on a declared format.
-type timeShifter struct {
-	clock localClock
-	// job may be nil.
-	job        *Spec
-	hasShifted bool
-}
-
-// shiftValue is a partition.ShiftFunc.
-func (s *timeShifter) shiftValue(name, value string, offset int) (shifted string, isTime bool) {
-	formats := slices.Concat(localFormats, compactFormats[name])
-	if s.job != nil && s.job.scale != nil && slices.Equal(s.job.scale.variables, []string{name}) && s.job.scale.format.isAbsolute() {
-		formats = slices.Insert(formats, 0, s.job.scale.format)
-	}
-	for _, format := range formats {
-		if local, isValid := format.parse(value); isValid {
-			s.hasShifted = true
-			return format.shift(local, int64(offset), s.clock, s.followsWallClock(name)), true
-		}
-	}
-	return "", false
-}
-
-// followsWallClock reports whether the variable name starts a period of over an hour, whose bounds are wall clock times.
-func (s *timeShifter) followsWallClock(name string) bool {
-	if s.job == nil || s.clock.location == time.UTC {
-		return false
-	}
-	scales := s.job.getTimes().scales
-	return len(scales) > 0 && slices.Contains(scales[0].variables, name) && scales[0].exceedsHour()
-}
-
 func hasRealmPattern(template string) bool {
 	return strings.HasPrefix(template, "@") && strings.ContainsAny(partition.Realm(template), "*?[")
 }
@@ -147,7 +138,7 @@ func (s *Spec) ListInputTemplates() []string { return slices.Concat(s.Inputs, s.
 
 // ListConstantInputs returns the declared inputs in realm that depend on no variable, so that every partition of the job has them.
 func (s *Spec) ListConstantInputs(realm string) (inputs []string) {
-	scope := InputScope{Realm: realm, FindZone: func(string) string { return "" }, MatchRealms: func(string) ([]string, error) { return nil, nil }}
+	scope := InputScope{Realm: realm, MatchRealms: func(string) ([]string, error) { return nil, nil }}
 	for _, template := range s.ListInputTemplates() {
 		names, _ := scope.ExpandInputs([]string{template}) // A variable or a realm pattern is an error.
 		inputs = append(inputs, names...)

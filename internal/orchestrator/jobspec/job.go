@@ -36,7 +36,7 @@ type Spec struct {
 	// clock has the zone of the job's partitions. scale is nil unless the job declares its time.
 	clock localClock
 	scale *timeScale
-	// getTimes caches the result of convertTimes.
+	// getTimes caches the result of convertTimes. It must not be called before Ticks is set.
 	getTimes func() jobTimes
 	// inputCount is that of a sample partition, with one realm for each pattern.
 	inputCount int
@@ -106,9 +106,9 @@ func CompileNext(job api.Job, earlier []*Spec, publisher string) (*Spec, error) 
 	return spec, nil
 }
 
-// TimeZone returns the time zone of the job's partitions, or "" if it has neither a time nor a schedule.
+// TimeZone returns the time zone of the job's partitions, or "" if it is nil or has neither a time nor a schedule.
 func (s *Spec) TimeZone() string {
-	if s.Time == nil && s.Schedule == nil {
+	if s == nil || s.Time == nil && s.Schedule == nil {
 		return ""
 	}
 	return s.clock.location.String()

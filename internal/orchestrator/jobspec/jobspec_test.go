@@ -74,7 +74,7 @@ func TestCatchUpAfterALongOutageIsBounded(t *testing.T) {
 func TestInputsExpandVariablesRangesAndRealms(t *testing.T) {
 	spec, err := Compile(api.Job{Name: "a", Partition: "a/{first}/{last}", Command: []string{"true"}, Inputs: []string{"b/{{first}..{last}}", "@site-{01..02}/c/{last}"}})
 	require.NoError(t, err)
-	inputs, err := InputScope{Realm: "hq", Values: map[string]string{"first": "2027-01-31", "last": "2027-02-01"}, FindZone: nil}.ExpandInputs(spec.Inputs)
+	inputs, err := InputScope{Realm: "hq", Values: map[string]string{"first": "2027-01-31", "last": "2027-02-01"}}.ExpandInputs(spec.Inputs)
 	require.NoError(t, err)
 	require.Equal(t, []string{"hq/b/2027-01-31", "hq/b/2027-02-01", "site-01/c/2027-02-01", "site-02/c/2027-02-01"}, inputs)
 }

@@ -128,7 +128,7 @@ func (s *Source) validatePartition() error {
 
 // expandValues returns the values of the variables for each path of a range.
 func (s *Spec) expandValues(paths string) (assignments []map[string]string, _ error) {
-	names, err := partition.ParseRange(partition.WithZone("realm/"+paths, s.TimeZone()), maxTickPartitions)
+	names, err := s.parseOwnRange("realm/" + paths)
 	for name := range names.All() {
 		values, matches := s.Pattern.Match(strings.TrimPrefix(name, "realm/"))
 		if !matches {
@@ -221,7 +221,7 @@ func (s *Source) ListAssignments(streamValues map[string]string, eventTime time.
 // listOwnAssignments expands Partition for eventTime. If that is between two of the job's periods, it adds the earlier one.
 func (s *Source) listOwnAssignments(streamValues map[string]string, eventTime time.Time) []map[string]string {
 	template, _ := partition.Substitute(s.Partition, streamValues) // Compile has checked the variables.
-	formatter := Ticks{definition: api.Schedule{Partition: template, TimeZone: s.job.TimeZone()}, localClock: s.job.clock}
+	formatter := Ticks{definition: api.Schedule{Partition: template, TimeZone: s.job.TimeZone()}, job: s.job, localClock: s.job.clock}
 	path := formatter.formatPath(eventTime)
 	assignments, _ := s.job.expandValues(path) // No partition has an invalid name.
 	times := s.job.getTimes()

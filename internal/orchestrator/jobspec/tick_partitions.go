@@ -1,15 +1,12 @@
 package jobspec
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/kolvana/realmlog/internal/orchestrator/partition"
 )
-
-var hourIntervalSyntax = regexp.MustCompile(`%Y-%m-%d[-T/_]\{\d\d\.\.\d\d\}`)
 
 // ExpandPartitions returns the partitions of realm that tick builds.
 func (t *Ticks) ExpandPartitions(realm string, tick time.Time) ([]string, error) {
@@ -20,7 +17,7 @@ func (t *Ticks) ExpandPartitions(realm string, tick time.Time) ([]string, error)
 		}
 	}
 	for _, path := range paths {
-		expanded, err := partition.ParseRange(partition.WithZone(realm+"/"+path, t.definition.TimeZone), maxTickPartitions)
+		expanded, err := t.job.parseOwnRange(realm + "/" + path)
 		if err != nil {
 			return nil, err
 		}
@@ -30,9 +27,15 @@ func (t *Ticks) ExpandPartitions(realm string, tick time.Time) ([]string, error)
 }
 
 func (t *Ticks) formatPath(instant time.Time) string {
-	// In a range of hours, each hour has its own offset.
-	includesOffset := t.definition.TimeZone == "" || !hourIntervalSyntax.MatchString(t.definition.Partition)
-	return replaceVerbs(t.definition.Partition, instant.In(t.location), includesOffset)
+	template, local := t.definition.Partition, instant.In(t.location)
+	// Unless the hour is that of instant, the range gives each hour its own offset.
+	if strings.Contains(template, partition.OffsetVerb) && !strings.Contains(braceSyntax.ReplaceAllString(template, ""), "%H") {
+		path := replaceVerbs(template, local, false)
+		if _, localTime := partition.SplitLocalTime(t.job.localizeOwnRange("realm/" + path)); localTime.Layout != "" {
+			return path
+		}
+	}
+	return replaceVerbs(template, local, true)
 }
 
 // listPeriodPaths returns the path that instant has in the schedule's format. If no adjacent tick
@@ -74,6 +77,10 @@ func (t *Ticks) listPeriodStarts(tick time.Time) []time.Time {
 func (t *Ticks) listPartitionTimes(tick time.Time) (instants []time.Time) {
 	offset := time.Duration(t.definition.Offset)
 	if t.followsElapsedTime(t.readWallClock(tick)) {
+		if t.fields != nil && offset <= -24*time.Hour && !strings.Contains(t.definition.Partition, "%H") {
+			// 24 elapsed hours before the last tick of a day of 25 hours are still that day.
+			return t.resolvePartitionTime(t.readWallClock(tick).Add(offset), tick)
+		}
 		if t.isRepeatedLater(tick) {
 			return nil
 		}

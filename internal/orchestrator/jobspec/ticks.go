@@ -32,6 +32,7 @@ var cronParser = cron.MustNewParser(cron.SecondOptional | cron.Minute | cron.Hou
 // time, so it fires 23 or 25 times on those days.
 type Ticks struct {
 	definition api.Schedule
+	job        *Spec
 	localClock
 	// hasLongPeriods is true if the job declares periods of more than an hour.
 	hasLongPeriods bool
@@ -40,9 +41,10 @@ type Ticks struct {
 	interval time.Duration
 }
 
-func (v *validator) compileSchedule(spec *Spec) *Ticks {
+// compileSchedule sets the Ticks and the clock of spec.
+func (v *validator) compileSchedule(spec *Spec) {
 	definition := *spec.Schedule
-	ticks := &Ticks{definition: definition, hasLongPeriods: spec.scale != nil && spec.scale.exceedsHour()}
+	ticks := &Ticks{definition: definition, job: spec, hasLongPeriods: spec.scale != nil && spec.scale.exceedsHour()}
 	v.recordError("schedule.cron", ticks.parseCron())
 	var err error
 	ticks.location, err = timezone.Load(definition.TimeZone)
@@ -52,11 +54,13 @@ func (v *validator) compileSchedule(spec *Spec) *Ticks {
 	}
 	v.recordError("schedule.ttl", validateNonNegative(definition.TTL))
 	if v.err != nil {
-		return nil
+		return
 	}
+	spec.Ticks, spec.clock = ticks, ticks.localClock
 	sample := ticks.FindNext(time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC))
 	if sample.IsZero() {
 		v.recordError("schedule.cron", fmt.Errorf("%q never fires", definition.Cron))
+		return
 	}
 	err = ticks.validatePartitions(sample, spec)
 	if err != nil && strings.Contains(definition.Partition, "..") && slices.ContainsFunc(ticks.listSampleTicks(sample), func(tick time.Time) bool {
@@ -73,7 +77,6 @@ func (v *validator) compileSchedule(spec *Spec) *Ticks {
 			}
 		}
 	}
-	return ticks
 }
 
 func (t *Ticks) parseCron() error {

@@ -120,25 +120,33 @@ func (f *timeFormat) isAbsolute() bool {
 	return !slices.ContainsFunc(timeUnits[:findUnit(f.text)], func(unit timeUnit) bool { return !slices.Contains(f.verbs, unit.verb) })
 }
 
-// shift returns the value that is count units from local, a result of parse. It passes over the times that clock skips.
-// With followsWallClock, those count as units too, unless the result is one.
-func (f *timeFormat) shift(local time.Time, count int64, clock localClock, followsWallClock bool) string {
-	isWithinDay := f.unit.months == 0 && f.unit.seconds < secondsPerDay
-	if isWithinDay && f.hasOffset() && !followsWallClock {
-		return f.format(f.unit.addTo(local.UTC(), count).In(clock.location))
+// isWithinDay reports whether the shortest unit of the format is shorter than a day.
+func (f *timeFormat) isWithinDay() bool { return f.unit.months == 0 && f.unit.seconds < secondsPerDay }
+
+// occurs reports whether clock has any part of the unit that starts at wallClock.
+func (f *timeFormat) occurs(wallClock time.Time, clock localClock) bool {
+	return len(clock.listInstants(wallClock))+len(clock.listInstants(f.unit.addTo(wallClock, 1).Add(-time.Second))) > 0
+}
+
+// skipGap returns the first unit from wallClock on, in direction, that clock has.
+func (f *timeFormat) skipGap(wallClock time.Time, direction int64, clock localClock) time.Time {
+	for !f.occurs(wallClock, clock) {
+		wallClock = f.unit.addTo(wallClock, direction)
+	}
+	return wallClock
+}
+
+// shift returns the time that is count units from local, a result of parse. It passes over the times that clock skips.
+func (f *timeFormat) shift(local time.Time, count int64, clock localClock) time.Time {
+	if f.isWithinDay() && f.hasOffset() {
+		return f.unit.addTo(local.UTC(), count).In(clock.location)
 	}
 	wallClock, direction := stripOffset(local), min(max(count, -1), 1)
-	if !isWithinDay {
+	if !f.isWithinDay() {
 		wallClock, count = f.unit.addTo(wallClock, count), 0
-	} else if followsWallClock {
-		wallClock, count = f.unit.addTo(wallClock, count-direction), direction
 	}
-	for count != 0 {
-		wallClock = f.unit.addTo(wallClock, direction)
-		lastSecond := f.unit.addTo(wallClock, 1).Add(-time.Second)
-		if len(clock.listInstants(wallClock))+len(clock.listInstants(lastSecond)) > 0 {
-			count -= direction
-		}
+	for ; count != 0; count -= direction {
+		wallClock = f.skipGap(f.unit.addTo(wallClock, direction), direction, clock)
 	}
-	return f.format(clock.attachOffset(wallClock, clock.resolveWallClock(wallClock)))
+	return clock.attachOffset(wallClock, clock.resolveWallClock(wallClock))
 }

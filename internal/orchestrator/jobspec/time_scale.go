@@ -41,12 +41,17 @@ func newUnitScale(variables []string, format string, clock localClock) *timeScal
 
 // findPeriodStart returns the local time that names the period of instant.
 func (s *timeScale) findPeriodStart(instant time.Time) time.Time {
-	wallClock := s.period.addTo(s.start, s.period.countFrom(s.start, s.readWallClock(instant)))
+	wallClock := s.truncateWallClock(s.readWallClock(instant))
 	if !s.exceedsHour() {
 		// With %z, each occurrence of a repeated hour has its own periods.
 		return s.attachOffset(wallClock, instant)
 	}
 	return s.resolveWallClock(wallClock).In(s.location)
+}
+
+// truncateWallClock returns the reading at which the period of wallClock starts. The clock may skip it.
+func (s *timeScale) truncateWallClock(wallClock time.Time) time.Time {
+	return s.period.addTo(s.start, s.period.countFrom(s.start, wallClock))
 }
 
 func (s *timeScale) exceedsHour() bool { return s.period.months > 0 || s.period.seconds > 3600 }

@@ -177,7 +177,7 @@ func TestOrdinarySpellingsOfATimeAreRead(t *testing.T) {
 	readTime := func(value any) (time.Time, bool) {
 		data, err := json.Marshal(map[string]any{"at": value})
 		require.NoError(t, err)
-		return spec.Sources[0].ReadEventTime(data)
+		return readFirstTime(spec, data)
 	}
 	expected := parseInstant(t, "2026-12-01T08:30:00Z")
 	for _, value := range []any{
@@ -224,19 +224,33 @@ func TestOffsetCountsInTheZoneOfItsInput(t *testing.T) {
 		}
 		spec, err := compileYAML(t, keys...)
 		require.NoError(t, err, test)
-		inputs, err := newZonedScope(spec, test.value).ExpandInputs(spec.Inputs)
+		inputs, err := newZonedScope(t, spec, test.value).ExpandInputs(spec.Inputs)
 		require.NoError(t, err, test)
 		directory, _, _ := strings.Cut(test.template, "/")
 		require.Equal(t, test.expected, strings.ReplaceAll(strings.Join(inputs, " "), "site/"+directory+"/", ""), test)
 	}
 	spec, err := compileYAML(t, "inputs: ['a/2026-03-29T02@Europe/Paris']")
 	require.NoError(t, err)
-	_, err = newZonedScope(spec, "").ExpandInputs(spec.Inputs)
+	_, err = newZonedScope(t, spec, "").ExpandInputs(spec.Inputs)
 	require.ErrorContains(t, err, "only local times that its time zone skips")
 }
 
-func newZonedScope(spec *Spec, hour string) InputScope {
-	return InputScope{Job: spec, Realm: "site", Values: map[string]string{"hour": hour}, FindZone: func(name string) string {
-		return map[string]string{"a": "Europe/Amsterdam", "utc": "UTC"}[strings.Split(name, "/")[1]]
+func newZonedScope(t *testing.T, spec *Spec, hour string) InputScope {
+	return InputScope{Job: spec, Realm: "site", Values: map[string]string{"hour": hour}, FindJob: func(name string) (*Spec, error) {
+		directory := strings.Split(name, "/")[1]
+		zone, found := map[string]string{"a": "Europe/Amsterdam", "utc": "UTC"}[directory]
+		if !found {
+			return nil, nil
+		}
+		return compileYAML(t, `partition: "`+directory+`/{hour}"`, `schedule: {cron: "@hourly", partition: "`+directory+`/%Y-%m-%dT%H", time_zone: `+zone+"}")
 	}}
+}
+
+// readFirstTime returns the most likely time of an event.
+func readFirstTime(spec *Spec, data []byte) (_ time.Time, isValid bool) {
+	instants, _ := spec.Sources[0].ListEventTimes(data)
+	if len(instants) == 0 {
+		return time.Time{}, false
+	}
+	return instants[0], true
 }

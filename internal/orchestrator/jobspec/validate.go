@@ -88,7 +88,6 @@ func Compile(job api.Job) (*Spec, error) {
 	}
 	v.checkProcess(job)
 	v.checkCode(job)
-	v.checkInputs(spec)
 	v.recordError("rebuild_delay", validateNonNegative(job.RebuildDelay))
 	v.checkEach("realms", job.Realms, validateRealmGlob)
 	v.recordError("timeout", validateNonNegative(job.Timeout))
@@ -97,11 +96,11 @@ func Compile(job api.Job) (*Spec, error) {
 	v.recordError("max_concurrency", validateNonNegative(job.MaxConcurrency))
 	v.recordError("priority", ValidatePriority(job.Priority))
 	if job.Schedule != nil {
-		if spec.Ticks = v.compileSchedule(spec); v.err != nil {
+		if v.compileSchedule(spec); v.err != nil {
 			return nil, v.err
 		}
-		spec.clock = spec.Ticks.localClock
 	}
+	v.checkInputs(spec)
 	v.compileSources(spec)
 	if v.err != nil {
 		return nil, v.err
@@ -161,7 +160,7 @@ func (v *validator) checkInputs(spec *Spec) {
 // of an interval, so a template is valid if it expands for one kind of value.
 func (v *validator) countInputs(key string, templates []string, spec *Spec) (inputCount int) {
 	scope := InputScope{
-		isSample: true, Job: spec, Realm: "realm", Values: make(map[string]string), FindZone: func(string) string { return "UTC" },
+		isSample: true, Job: spec, Realm: "realm", Values: make(map[string]string),
 		MatchRealms: func(string) ([]string, error) { return []string{"realm"}, nil },
 	}
 	v.checkEach(key, templates, func(template string) (err error) {

@@ -399,7 +399,11 @@ func (e *Evaluator) addArrivals(verdict *Verdict, node *partitionNode, trace Par
 		return nil
 	}
 	undone, err := e.facts.ReadUndoneRetirements()
-	if input := undone.findLackedInput(node.name, trace, job, values, e.facts.DefinedJobs); input != "" {
+	if err != nil {
+		return err
+	}
+	input, err := undone.findLackedInput(node.name, trace, job, values, e.NewJobFinder(e.facts.Realm, e.facts.DefinedJobs))
+	if input != "" {
 		verdict.addDirectStaleness(StaleDue, "run %s lacks the input %s, whose realm is no longer retired", trace.RunID, input)
 	}
 	return err

@@ -46,18 +46,9 @@ func (j *Job) CheckUniqueMatch(name string) error {
 // HeadReader is Reader.ReadPartition, or returns the record of the instance that a run can use in place of the head.
 type HeadReader func(name string) (PartitionHead, error)
 
-// Resolve reads the heads of a partition of the jobs' realm, of its declared
-// inputs and of discoveredInputs. The declared inputs take their time zones from definedJobs, and their realms from matchRealms.
-func (jobs JobSet) Resolve(readHead HeadReader, name string, discoveredInputs []string, definedJobs JobSet, matchRealms func(pattern string) ([]string, error)) (resolution Resolution, err error) {
-	head, err := readHead(name)
-	if err != nil || head.State == api.PartitionBuilt {
-		return Resolution{Head: head}, err
-	}
-	return jobs.ResolveRun(readHead, name, head, discoveredInputs, definedJobs, matchRealms)
-}
-
-// ResolveRun is Resolve for a run of the partition name, which has head and may be built.
-func (jobs JobSet) ResolveRun(readHead HeadReader, name string, head PartitionHead, discoveredInputs []string, definedJobs JobSet, matchRealms func(pattern string) ([]string, error)) (resolution Resolution, err error) {
+// ResolveRun reads the heads of the declared inputs and of discoveredInputs for a run of the partition name, which has head
+// and may be built. The declared inputs take their times from the jobs of findJob, and their realms from matchRealms.
+func (jobs JobSet) ResolveRun(readHead HeadReader, name string, head PartitionHead, discoveredInputs []string, findJob jobspec.JobFinder, matchRealms func(pattern string) ([]string, error)) (resolution Resolution, err error) {
 	resolution.Head = head
 	resolution.Job, resolution.Parameters = jobs.FindJob(name)
 	if resolution.Job == nil {
@@ -74,7 +65,7 @@ func (jobs JobSet) ResolveRun(readHead HeadReader, name string, head PartitionHe
 		return resolution, nil
 	}
 	err = resolution.resolveInputs(readHead, discoveredInputs, jobspec.InputScope{
-		Job: resolution.Job.Spec, Realm: partition.Realm(name), Values: resolution.Parameters, FindZone: definedJobs.FindZone, MatchRealms: matchRealms,
+		Job: resolution.Job.Spec, Realm: partition.Realm(name), Values: resolution.Parameters, FindJob: findJob, MatchRealms: matchRealms,
 	})
 	if code := api.CodeOf(err); code == api.CodeInvalidArgument || code == api.CodeUnknownRealm {
 		resolution.Failure = FormatMessage("inputs of %s: %s", name, api.AsError(err, code).Message)

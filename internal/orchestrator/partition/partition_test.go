@@ -141,6 +141,7 @@ func TestOffsetOfATimeVariableFollowsTheCalendarOrFails(t *testing.T) {
 		{"{day-1}", "10", "09"}, {"{day-1}", "31", "30"}, {"{day-1}", "01", ""}, {"{day+1}", "28", ""}, {"{day-1}", "100", "99"},
 		{"{day-1}", "20270301", "20270228"}, {"{month-1}", "202701", "202612"}, {"{hour+1}", "2027013123", "2027020100"},
 		{"{date-1}", "20270302", "20270301"}, {"{date-1}", "20270301", ""}, {"{batch-1}", "10", "9"}, {"{batch-1}", "010", "009"},
+		{"{week-1}", "10", "09"}, {"{week-1}", "01", ""}, {"{week+1}", "52", ""},
 	} {
 		name := referenceSyntax.FindStringSubmatch(test[0])[1]
 		shifted, err := Substitute(test[0], map[string]string{name: test[1]})

@@ -53,6 +53,11 @@ func ParsePattern(text string) (*Pattern, error) {
 // Variables returns the names of the variables, which the caller must not modify.
 func (p *Pattern) Variables() []string { return p.variables }
 
+// Format returns the path in which the variables have values.
+func (p *Pattern) Format(values map[string]string) string {
+	return variableSyntax.ReplaceAllStringFunc(p.text, func(reference string) string { return values[strings.Trim(reference, "{}")] })
+}
+
 // Match returns the values of the variables in path. Each value is a valid
 // segment by itself, so that a job can use it in a file name or an argument.
 func (p *Pattern) Match(path string) (values map[string]string, matches bool) {

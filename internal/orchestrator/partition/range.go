@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -14,6 +16,8 @@ import (
 
 const (
 	maxRangeBytes = 4096
+	// maxInputRangeBytes leaves room for the lists that replace the intervals of an input's template.
+	maxInputRangeBytes = 32 * maxRangeBytes
 	// maxListCombinations bounds the product of the lengths of a range's lists, because each combination is validated.
 	maxListCombinations = 10_000
 )
@@ -35,19 +39,31 @@ type sequence struct {
 	count  int
 	format func(index int) string
 	isList bool
-	// formatOffset is set for local times, and returns the value of OffsetVerb.
-	formatOffset func(index int) string
+	// ascendsInTime is true for an interval of times, or of numbers that are one field of a time at most.
+	ascendsInTime bool
+	// times is set for local times, and has the value of OffsetVerb.
+	times *localTimes
 }
 
 // ParseRange parses a range of at most maxCount REALM/PATH names, and validates them.
 // The range is empty if its time zone skips all its local times.
-func ParseRange(text string, maxCount int) (result Range, err error) {
-	if len(text) > maxRangeBytes {
-		return Range{}, api.Errorf(api.CodeInvalidArgument, "partition range has %d bytes; the limit is %d", len(text), maxRangeBytes)
+func ParseRange(text string, maxCount int) (Range, error) {
+	return parseRange(text, maxCount, maxRangeBytes)
+}
+
+// ParseInputRange is ParseRange for a result of SubstituteTimes.
+func ParseInputRange(text string) (Range, error) {
+	return parseRange(text, api.MaxRunInputs, maxInputRangeBytes)
+}
+
+func parseRange(text string, maxCount, maxBytes int) (result Range, err error) {
+	names, local := SplitLocalTime(text)
+	if byteCount := len(text) - min(len(local.Layout), api.MaxPartitionPathBytes); byteCount > maxBytes {
+		return Range{}, api.Errorf(api.CodeInvalidArgument, "partition range has %d bytes; the limit is %d", byteCount, maxBytes)
 	}
-	switch names, zone, _ := strings.Cut(text, zoneSeparator); {
-	case zone != "":
-		result, err = splitZonedRange(names, zone, maxCount)
+	switch {
+	case local.Zone != "":
+		result, err = splitZonedRange(names, local, maxCount)
 	case strings.Contains(text, OffsetVerb):
 		err = errors.New("has %z, but no schedule gives its partitions a time_zone; end it with one, such as @Europe/Amsterdam")
 	default:
@@ -59,7 +75,14 @@ func ParseRange(text string, maxCount int) (result Range, err error) {
 	if result.count == 0 {
 		return Range{}, nil
 	}
-	if err := result.validateNames(); err != nil {
+	validated := result
+	if local.Layout != "" {
+		// The local times can contain lists, which only the plain range has as such.
+		if validated, err = splitRange(names, math.MaxInt32); err != nil {
+			return Range{}, api.Errorf(api.CodeInvalidArgument, "partition range %.255q %v", text, err)
+		}
+	}
+	if err := validated.validateNames(); err != nil {
 		return Range{}, err
 	}
 	return result, nil
@@ -153,12 +176,23 @@ func (r Range) At(index int) string {
 	for depth := len(r.sequences) - 1; depth >= 0; depth-- {
 		current := r.sequences[depth]
 		name = r.literals[depth] + current.format(index%current.count) + name
-		if current.formatOffset != nil {
-			offset = current.formatOffset(index % current.count)
+		if current.times != nil {
+			offset = current.times.formatOffset(index % current.count)
 		}
 		index /= current.count
 	}
 	return strings.ReplaceAll(name, OffsetVerb, offset)
+}
+
+// listParts returns the literals and the values of the name at index, which alternate. They keep OffsetVerb.
+func (r Range) listParts(index int) []string {
+	parts := make([]string, 2*len(r.sequences)+1)
+	parts[0] = r.literals[0]
+	for depth, current := range slices.Backward(r.sequences) {
+		parts[2*depth+1], parts[2*depth+2] = current.format(index%current.count), r.literals[depth+1]
+		index /= current.count
+	}
+	return parts
 }
 
 // All returns the names in order.
@@ -196,7 +230,7 @@ func parseIntegerInterval(firstText, lastText string) (sequence, bool) {
 	first, firstErr := strconv.ParseUint(firstText, 10, 62)
 	last, lastErr := strconv.ParseUint(lastText, 10, 62)
 	return sequence{
-		count:  int(last) - int(first) + 1,
+		count: int(last) - int(first) + 1, ascendsInTime: len(firstText) <= 2 && len(lastText) == len(firstText),
 		format: func(index int) string { return fmt.Sprintf("%0*d", len(firstText), int(first)+index) },
 	}, firstErr == nil && lastErr == nil
 }
@@ -216,12 +250,12 @@ func parseTimeInterval(firstText, lastText string) (sequence, bool) {
 		}
 		if unit.seconds == 0 {
 			return sequence{
-				count:  12*(last.Year()-first.Year()) + int(last.Month()-first.Month()) + 1,
+				count: 12*(last.Year()-first.Year()) + int(last.Month()-first.Month()) + 1, ascendsInTime: true,
 				format: func(index int) string { return first.AddDate(0, index, 0).Format(unit.layout) },
 			}, true
 		}
 		return sequence{
-			count: int((last.Unix()-first.Unix())/unit.seconds) + 1,
+			count: int((last.Unix()-first.Unix())/unit.seconds) + 1, ascendsInTime: true,
 			format: func(index int) string {
 				return time.Unix(first.Unix()+int64(index)*unit.seconds, 0).UTC().Format(unit.layout)
 			},

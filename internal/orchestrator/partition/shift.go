@@ -13,33 +13,69 @@ var referenceSyntax = regexp.MustCompile(`\{([A-Za-z][A-Za-z0-9_]*)([-+][0-9]{1,
 
 // Substitute replaces the variables of template by their values. An offset counts in the unit of the value, in UTC.
 func Substitute(template string, values map[string]string) (string, error) {
-	return SubstituteTimes(template, values, func(string, string, int) (string, bool) { return "", false })
+	return SubstituteTimes(template, values, nil)
 }
 
-// ShiftFunc returns the value that is offset units from the value of a variable, if it knows the format of that value.
-type ShiftFunc func(name, value string, offset int) (shifted string, isKnown bool)
+// Reference is a variable with an offset. Without a Name, it is the constant Value.
+type Reference struct {
+	Name, Value string
+	Offset      int
+}
 
-// SubstituteTimes is Substitute with shift for the values that it knows.
-func SubstituteTimes(template string, values map[string]string, shift ShiftFunc) (string, error) {
+// Calendar counts in the values whose format it knows.
+type Calendar interface {
+	// ShiftValue returns the value that is reference.Offset units from reference.Value. It is "" if that needs a carry.
+	ShiftValue(reference Reference) (shifted string, isKnown bool)
+	// FormatInterval returns the brace expression, or the one value, for the times from first to last.
+	FormatInterval(first, last Reference) (text string, isKnown bool)
+}
+
+// SubstituteTimes is Substitute with calendar, which may be nil, for the values that it knows.
+func SubstituteTimes(template string, values map[string]string, calendar Calendar) (string, error) {
 	template = intervalSyntax.ReplaceAllStringFunc(template, func(interval string) string {
-		return listCompactTimes(interval, values, shift)
+		if bounds := intervalSyntax.FindStringSubmatch(interval); calendar != nil {
+			if text, isKnown := calendar.FormatInterval(parseReference(bounds[1], values), parseReference(bounds[2], values)); isKnown {
+				return text
+			}
+		}
+		return listCompactTimes(interval, values, calendar)
 	})
-	return substituteReferences(template, values, shift)
+	return substituteReferences(template, values, calendar)
 }
 
-// intervalSyntax matches an interval whose ends are numbers or variables.
-var intervalSyntax = regexp.MustCompile(`\{(\d+|\{[^{}]+\})\.\.(\d+|\{[^{}]+\})\}`)
+// parseReference returns the variable that text is, or else a constant.
+func parseReference(text string, values map[string]string) Reference {
+	groups := referenceSyntax.FindStringSubmatch(text)
+	if groups == nil || groups[0] != text {
+		return Reference{Value: text}
+	}
+	offset, _ := strconv.Atoi(groups[2]) // referenceSyntax admits only numbers.
+	return Reference{Name: groups[1], Value: values[groups[1]], Offset: offset}
+}
+
+// ListShiftedVariables returns the variables that template uses with an offset.
+func ListShiftedVariables(template string) (names []string) {
+	for _, groups := range referenceSyntax.FindAllStringSubmatch(template, -1) {
+		if groups[2] != "" {
+			names = append(names, groups[1])
+		}
+	}
+	return names
+}
+
+// intervalSyntax matches an interval whose ends are constants or variables.
+var intervalSyntax = regexp.MustCompile(`\{([^{},]+?|\{[^{}]+\})\.\.([^{},]+|\{[^{}]+\})\}`)
 
 // listCompactTimes replaces an interval of a compact time by a list if it has a carry, at which a range would count on as a number.
-func listCompactTimes(interval string, values map[string]string, shift ShiftFunc) string {
+func listCompactTimes(interval string, values map[string]string, calendar Calendar) string {
 	reference := referenceSyntax.FindStringSubmatch(interval)
-	text, err := substituteReferences(interval, values, shift)
+	text, err := substituteReferences(interval, values, calendar)
 	if reference == nil || err != nil {
 		return interval
 	}
 	unit, isTimeName := numericTimeUnits[reference[1]]
 	first, last, _ := strings.Cut(strings.Trim(text, "{}"), "..")
-	if _, err := time.Parse(unit.layout, last); err != nil || !isTimeName || first >= last || first[:max(len(first)-2, 0)] == last[:len(last)-2] {
+	if _, err := time.Parse(unit.layout, last); err != nil || !isTimeName || len(last) < 2 || first >= last || first[:max(len(first)-2, 0)] == last[:len(last)-2] {
 		return interval
 	}
 	// A longer list is refused as a whole.
@@ -54,7 +90,7 @@ func listCompactTimes(interval string, values map[string]string, shift ShiftFunc
 	return "{" + strings.Join(times, ",") + "}"
 }
 
-func substituteReferences(template string, values map[string]string, shift ShiftFunc) (result string, err error) {
+func substituteReferences(template string, values map[string]string, calendar Calendar) (result string, err error) {
 	result = referenceSyntax.ReplaceAllStringFunc(template, func(reference string) string {
 		groups := referenceSyntax.FindStringSubmatch(reference)
 		value, found := values[groups[1]]
@@ -65,10 +101,12 @@ func substituteReferences(template string, values map[string]string, shift Shift
 			return value
 		}
 		offset, _ := strconv.Atoi(groups[2]) // referenceSyntax admits only numbers.
-		if shifted, isKnown := shift(groups[1], value, offset); isKnown {
-			return shifted
-		}
 		shifted, isValid := shiftValue(groups[1], value, offset)
+		if calendar != nil {
+			if counted, isKnown := calendar.ShiftValue(Reference{groups[1], value, offset}); isKnown {
+				shifted, isValid = counted, counted != ""
+			}
+		}
 		if !isValid {
 			err = fmt.Errorf("%s has no value for %q, which must be a month, day, hour or minute such as 2027-01-08T09, "+
 				"a part of one that needs no carry, or a number that stays at or above 0", reference, value)
@@ -78,14 +116,15 @@ func substituteReferences(template string, values map[string]string, shift Shift
 	return result, err
 }
 
-// numericTimeUnits has, by variable name, the forms of a time that look like a number: the compact layout,
-// and two digits from first to last. Above safeLast, it depends on the month whether such a part exists.
+// numericTimeUnits has, by variable name, the forms of a time that look like a number: any compact layout,
+// and two digits from first to last. Above safeLast, it depends on the month or year whether such a part exists.
 var numericTimeUnits = map[string]struct {
 	layout                string
 	seconds               int64
 	first, last, safeLast int64
 }{
 	"month":  {"200601", 0, 1, 12, 12},
+	"week":   {"", 0, 1, 53, 52},
 	"day":    {"20060102", 86400, 1, 31, 28},
 	"hour":   {"2006010215", 3600, 0, 23, 23},
 	"minute": {"200601021504", 60, 0, 59, 59},

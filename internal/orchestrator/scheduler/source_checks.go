@@ -51,9 +51,12 @@ func (r sourceReader) listSourceChecks(scan *sourceScan, job *model.Job, source 
 		matches := source.MatchStream(r.state.Realm, event.Stream)
 		eventTimes := []time.Time{{}}
 		if len(matches) > 0 && source.TimeField != "" {
-			eventTimes = source.ListOccurrences(readEventTime(source, event, &invalid))
+			eventTimes = listEventTimes(source, event, &invalid)
 		}
 		var assignments []map[string]string
+		if len(eventTimes) == 0 {
+			assignments = matches // The event can belong to any time.
+		}
 		for _, streamValues := range matches {
 			for _, eventTime := range eventTimes {
 				if addKey(isExpanded, source.TruncateTime(eventTime).Unix(), streamValues) {
@@ -93,17 +96,20 @@ func addKey(keys map[string]bool, parts ...any) bool {
 	return isNew
 }
 
-// readEventTime returns the commit time of an event without a valid time, and counts it in invalid.
-func readEventTime(source *jobspec.Source, event api.Event, invalid *model.InvalidTimes) time.Time {
-	eventTime, isValid := source.ReadEventTime(event.Data)
-	if isValid {
-		return eventTime
+// listEventTimes returns the commit time of an event that has no time, and none if its time is unreadable. It counts both in invalid.
+func listEventTimes(source *jobspec.Source, event api.Event, invalid *model.InvalidTimes) []time.Time {
+	eventTimes, hasValue := source.ListEventTimes(event.Data)
+	if len(eventTimes) > 0 {
+		return eventTimes
+	}
+	effect := "it has selected the partitions of every time"
+	if !hasValue {
+		eventTimes, effect = []time.Time{event.Time}, "its commit time has selected its partition"
 	}
 	if invalid.Count++; invalid.Last == "" {
-		invalid.Last = fmt.Sprintf("version %d of stream %s has no valid time in %s, so its commit time has selected its partition",
-			event.Version, event.Stream, source.TimeField)
+		invalid.Last = fmt.Sprintf("version %d of stream %s has no valid time in %s, so %s", event.Version, event.Stream, source.TimeField, effect)
 	}
-	return event.Time
+	return eventTimes
 }
 
 func describeEvent(scan *sourceScan, event api.Event) string {

@@ -295,7 +295,8 @@ func isRepeatedFailure(target *model.Target, status *model.Status) bool {
 }
 
 func (s *wantScheduler) resolveRun(name string, status *model.Status, discoveredInputs []string) (model.Resolution, error) {
-	resolution, err := s.state.ActiveJobs().ResolveRun(s.readInputInstance, name, status.Head, discoveredInputs, s.state.DefinedJobs(), s.matchRealms)
+	findJob := s.lineage.NewJobFinder(s.state.Realm, s.state.DefinedJobs())
+	resolution, err := s.state.ActiveJobs().ResolveRun(s.readInputInstance, name, status.Head, discoveredInputs, findJob, s.matchRealms)
 	s.budget -= len(resolution.Inputs) + len(resolution.Missing)
 	return resolution, err
 }

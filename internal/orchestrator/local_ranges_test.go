@@ -1,0 +1,73 @@
+package orchestrator
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/format"
+)
+
+// newTimedJob returns a job whose variable has a time in Amsterdam.
+func newTimedJob(pattern, variable, timeFormat string, inputs ...string) api.Job {
+	job := newJob(pattern, inputs...)
+	job.Time = &api.JobTime{Variable: variable, Format: timeFormat, Zone: "Europe/Amsterdam"}
+	return job
+}
+
+func TestRequestTakesItsTimesFromTheFormatOfItsJob(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		site.applyJobs(newTimedJob("compact/{hour}", "hour", "%Y%m%d%H"), newTimedJob("climate/{day}/{compartment}", "day", "%Y-%m-%d"))
+		site.startWorker("w", 8)
+		for partitions, expected := range map[string][]string{
+			"site/compact/20270328{01..03}":    {"site/compact/2027032801", "site/compact/2027032803"},
+			"site/climate/2027-03-28/{01..02}": {"site/climate/2027-03-28/01", "site/climate/2027-03-28/02"},
+		} {
+			backfill := call(t, site.CreateBackfill, api.CreateBackfillRequest{Partition: partitions})
+			site.restartNode()
+			backfill = call(t, site.GetBackfill, api.GetRequest{ID: backfill.ID, Wait: true})
+			require.Equal(t, api.BackfillSucceeded, backfill.State, partitions)
+			require.ElementsMatch(t, expected, call(t, site.CreateTaint, api.CreateTaintRequest{Partition: partitions, NoRebuild: true}).Partitions)
+		}
+	})
+}
+
+func TestRangeWithALayoutIsNotSentToARealmOfFormatVersion3(t *testing.T) {
+	runWithHeadquarters(t, func(t *testing.T, hq, site *testRealm, _ *atomic.Bool) {
+		site.applyJobs(newTimedJob("compact/{hour}", "hour", "%Y%m%d%H"))
+		advanceTime(time.Second)
+		hq.store.SetLinkFormat("site", format.V3)
+		request := api.CreateBackfillRequest{Partition: "site/compact/20270328{01..03}"}
+		requireRefusal(t, hq.CreateBackfill, request, api.CodeFailedPrecondition, `upgrade every node of realm "site"`)
+		request.Partition = "site/compact/20270321{01..03}"
+		require.Equal(t, request.Partition, call(t, hq.CreateBackfill, request).Partition)
+	})
+}
+
+func TestInputsOfASiteUseTheTimeZoneOfAJobThatHeadquartersRuns(t *testing.T) {
+	runWithHeadquarters(t, func(t *testing.T, hq, site *testRealm, _ *atomic.Bool) {
+		cost := newJob("cost/{day}", "@hq/prices/{day}T{00..23}%z")
+		cost.Realms = []string{"site"}
+		hq.applyJobs(newTimedJob("prices/{hour}", "hour", "%Y-%m-%dT%H%z"), cost)
+		advanceTime(time.Minute)
+		site.build("site/cost/2027-03-28")
+		require.Len(t, site.getPartition("site/cost/2027-03-28").Inputs, 23)
+	})
+}
+
+func TestEventWithAnUnreadableTimeMakesEveryTimeOfItsStreamStale(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		site.applyJobs(newSourceJob("rollup/{meter}/{day}", api.JobSource{StreamPrefix: "meter/{meter}/", TimeField: "at"}))
+		site.startWorker("w", 2)
+		site.build("site/rollup/a/2026-12-01")
+		site.build("site/rollup/b/2026-12-01")
+		site.appendReading("meter/a/1", `{"at": "01/12/2026"}`)
+		site.appendReading("meter/b/1", `{"status": "ok"}`)
+		site.requireIdle()
+		site.requireRunCount("site/rollup/a/2026-12-01", 2)
+		site.requireRunCount("site/rollup/b/2026-12-01", 1)
+	})
+}
