@@ -11,6 +11,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/knownissue"
+	"github.com/kolvana/realmlog/internal/log/history"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
 
@@ -121,7 +122,34 @@ func TestOverdueWantWaitsForTheCheckOfAnOutputThatWasBuiltInTime(t *testing.T) {
 	})
 }
 
-func TestKnownIssueOutputThatANewHistoryLacksIsRebuiltWithoutAWant(t *testing.T) {
+func TestOutputThatAPromotionHasLostIsRebuiltWithoutAWant(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		var checkCount atomic.Int64
+		site.buildChunkedOutputs(func(input model.Input) error {
+			checkCount.Add(1)
+			if input.Partition == "site/model/lost" {
+				return api.Errorf(api.CodeNotFound, "the realm lacks a chunk")
+			}
+			return nil
+		})
+		site.applyJobs(newJob("model/{name}"))
+		site.build("site/model/kept")
+		site.build("site/model/lost")
+		start := api.NewEvent{ID: history.PromotionIDPrefix + "first", Type: "RealmRestored", Data: []byte("{}")}
+		_, err := site.store.Append(t.Context(), api.StreamAppend{Stream: testHistoryStream, ExpectedVersion: api.AnyVersion, Events: []api.NewEvent{start}})
+		require.NoError(t, err)
+		// The second leader finds the pass complete.
+		for range 2 {
+			site.restartNode()
+			advanceTime(10 * time.Minute)
+			site.requireRunCount("site/model/kept", 1)
+			site.requireRunCount("site/model/lost", 2)
+			require.EqualValues(t, 2, checkCount.Load())
+		}
+	})
+}
+
+func TestKnownIssueOutputThatARestoreHasLostIsRebuiltWithoutAWant(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
 		site.buildChunkedOutputs(func(model.Input) error { return api.Errorf(api.CodeNotFound, "the realm lacks a chunk") })
 		site.applyJobs(newJob("model"))

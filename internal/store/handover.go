@@ -4,10 +4,13 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/notify"
+	"github.com/kolvana/realmlog/internal/consensus/realmclock"
 	"github.com/kolvana/realmlog/internal/log/history"
 	"github.com/kolvana/realmlog/internal/priority"
 	"github.com/kolvana/realmlog/internal/store/machine"
@@ -37,7 +40,17 @@ func (s *Store) DescribeHandover(ctx context.Context) (handover machine.Handover
 		handover.PriorityMarks = handover.PriorityMarks.Apply(removals)
 		return nil
 	})
+	handover.RealmTime = s.consensus.Now()
 	return handover, err
+}
+
+// checkPrimaryClock refuses a planned switch that would move the commit times and the schedules of the realm.
+func (s *Store) checkPrimaryClock(handover *machine.Handover) error {
+	if offset := s.consensus.Now().Sub(handover.RealmTime); realmclock.IsContradiction(offset) {
+		return api.Errorf(api.CodeFailedPrecondition, "the clock of this standby differs by %v from that of realm %q; correct the wrong one, and repeat the request once `realmlog status` shows the right time",
+			offset.Round(time.Second), s.config.Roles.Primary)
+	}
+	return nil
 }
 
 // ReadPriorityBatches returns the encoded batches of the chain key that end above the watermark of its mirror, oldest first.
@@ -67,7 +80,13 @@ type handoverCheck struct {
 // verifyLogs returns nil once the chain hashes show that the standby has the current history of every log. It can be repeated.
 func (c *handoverCheck) verifyLogs(ctx context.Context) (err error) {
 	if c.handover == nil {
-		c.handover, err = c.primary.FetchHandover(ctx)
+		var fetched *machine.Handover
+		if fetched, err = c.primary.FetchHandover(ctx); fetched != nil {
+			err = c.store.checkPrimaryClock(fetched)
+		}
+		if err == nil {
+			c.handover = fetched
+		}
 	}
 	for err == nil && c.handover != nil && c.verifiedCount < len(c.handover.Logs) {
 		err = c.store.readCommitted(ctx, true, func(view *machine.View) error { return view.CheckHandoverLog(c.handover.Logs[c.verifiedCount]) })

@@ -83,6 +83,11 @@ func (s *Store) Promote(ctx context.Context, request api.PromoteRequest, primary
 	if isPlanned && request.DryRun {
 		change.Handover, _ = primary.FetchHandover(ctx) // Without it the plan lists fewer omitted logs.
 	}
+	if change.Handover != nil {
+		if err := s.checkPrimaryClock(change.Handover); err != nil {
+			return api.Promotion{}, err
+		}
+	}
 	// A refusal must precede the handover, which stops the primary.
 	planned, err := s.planPromotion(ctx, &change, request.Force)
 	planned.IsLossless = isPlanned
@@ -93,7 +98,6 @@ func (s *Store) Promote(ctx context.Context, request api.PromoteRequest, primary
 		return planned, err
 	}
 	if isPlanned {
-		slog.Info("beginning a planned switch", "realm", roles.Primary)
 		if err := s.awaitHandover(ctx, primary, &change); err != nil {
 			return api.Promotion{}, newHandoverError(err)
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/store/machine"
+	"github.com/kolvana/realmlog/internal/store/machine/machinetest"
 )
 
 const testFinalPosition api.Position = 7
@@ -25,6 +26,8 @@ type scriptedPrimary struct {
 	calls        []string
 	fetchOutputs func(ctx context.Context, callIndex int) (int, error)
 	fetchCount   int
+	// handover is nil for a primary before format version 4.
+	handover *machine.Handover
 }
 
 func (p *scriptedPrimary) IsPrimaryLinked() bool { return !p.isUnlinked.Load() }
@@ -45,8 +48,9 @@ func (p *scriptedPrimary) RequestHandover(context.Context) (api.Position, error)
 	return testFinalPosition, nil
 }
 
-// FetchHandover answers as a primary before format version 4 does.
-func (p *scriptedPrimary) FetchHandover(context.Context) (*machine.Handover, error) { return nil, nil }
+func (p *scriptedPrimary) FetchHandover(context.Context) (*machine.Handover, error) {
+	return p.handover, nil
+}
 
 func runHandover(t *testing.T, primary *scriptedPrimary) (finalPosition api.Position, err error) {
 	change := machine.RoleChange{Realm: "hq"}
@@ -99,4 +103,34 @@ func TestLossOfTheLinkEndsTheFetchOfOutputs(t *testing.T) {
 	_, err := runHandover(t, primary)
 	require.Error(t, err)
 	require.NotContains(t, primary.calls, "fence")
+}
+
+func startStandbyNode(t *testing.T) *testNode {
+	origin := machinetest.NewRealm(t, "primary", 3)
+	node := startNodes(t, 1, func(config *Config) { config.Roles = Roles{Primary: origin.Realm, Standby: testRealmName} }).nodes[0]
+	mirrorOrigin(origin, node)
+	return node
+}
+
+func TestPlannedSwitchRefusesAStandbyWithAnotherTime(t *testing.T) {
+	node := startStandbyNode(t)
+	primary := &scriptedPrimary{handover: &machine.Handover{RealmTime: time.Now().Add(-48 * time.Hour)}}
+	_, err := node.Promote(t.Context(), api.PromoteRequest{DryRun: true}, primary)
+	require.ErrorContains(t, err, "the clock of this standby differs by 48h")
+	require.ErrorContains(t, (&handoverCheck{store: node.Store, primary: primary}).verifyLogs(t.Context()), "the clock of this standby")
+}
+
+func TestPromotionThatBeginsAsAPlannedSwitchFailsIfTheLinkDoes(t *testing.T) {
+	node := startStandbyNode(t)
+	primary := &scriptedPrimary{}
+	primary.fetchOutputs = func(ctx context.Context, _ int) (int, error) {
+		primary.isUnlinked.Store(true)
+		return 0, notify.Sleep(ctx, time.Hour)
+	}
+	var err error
+	waitUntil(t, "the handover has begun", func() bool {
+		_, err = node.Promote(t.Context(), api.PromoteRequest{}, primary)
+		return primary.fetchCount > 0
+	})
+	require.ErrorContains(t, err, "nothing is promoted")
 }

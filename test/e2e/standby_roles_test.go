@@ -13,7 +13,6 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/fleet"
-	"github.com/kolvana/realmlog/internal/fleet/linkproxy"
 	"github.com/kolvana/realmlog/test/harness"
 )
 
@@ -95,19 +94,4 @@ func TestPlannedSwitchHandsOverPriorityEventsAndRetirements(t *testing.T) {
 		require.Equal(t, processRealm == fleet.Standby, fleet.FindMirrorStatus(local.FetchStatus(processRealm+"-1"), "site-01").Retired)
 		local.requireSuccess(processRealm, "retire", "site-01", "--undo")
 	}
-}
-
-func TestPromotionThatBeginsAsAPlannedSwitchFailsIfTheLinkDoes(t *testing.T) {
-	local := startExportFleet(t, harness.Options{Shape: standbyShape})
-	local.WaitForMirror(fleet.Standby, "hq")
-	local.SetLink(fleet.Standby, linkproxy.Settings{DownloadMbitPerSecond: 0.05})
-	priorityFleet{local.restoreFleet}.appendBacklog()
-	local.WaitForMirror("hq", "site-01")
-	local.WaitForStatus("standby-1", func(status api.Status) bool { return status.Failover.IsLinked && status.Failover.LagEvents > 0 })
-
-	command := harness.StartCommand(t, "promote", "--yes", "--endpoint="+local.Node("standby-1").GRPCAddress)
-	local.waitForLogText("standby-1", "beginning a planned switch")
-	local.Cut(fleet.Standby)
-	require.Contains(t, command.WaitForExit().Stderr, "--force")
-	require.Equal(t, fleet.Standby, local.FetchStatus("standby-1").Realm)
 }

@@ -7,6 +7,9 @@ import (
 	"github.com/kolvana/realmlog/api"
 )
 
+// PromotionIDPrefix starts the ID of the first event of a history that a promotion has started.
+const PromotionIDPrefix = "promotion-"
+
 // Rank orders the histories of a realm that has a standby. Of two data centres that serve the realm, the one with the lower Rank is fenced.
 type Rank struct {
 	// Epoch rises with each promotion, and Promotion is the history that the last one has started. Restores and recoveries keep both.

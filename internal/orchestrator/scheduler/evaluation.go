@@ -31,6 +31,7 @@ type wantScheduler struct {
 	decidedWants keyedHeap[*model.Rank]
 	timers       keyedHeap[time.Time]
 	ready        readyQueues
+	outputScan   outputScan
 	// hasJobChange is true if every partition must be evaluated again.
 	hasJobChange bool
 	vertices     map[string]*vertex

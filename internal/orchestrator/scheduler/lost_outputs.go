@@ -23,30 +23,38 @@ const (
 	OutputLost
 )
 
-// verifyOutput reports whether the output of instance may satisfy want, and taints it if it is lost.
-// Nodes can lose chunks at any time, so a want that needs a current instance has an earlier one checked again.
-// A promotion or a restore can keep the record without its chunks. So every want has a run of an earlier history checked once.
-func (s *wantScheduler) verifyOutput(want *model.Want, instance model.PartitionHead) (isStored bool, _ error) {
+// checkOutput returns the state of the output of the instance of the partition name, as of position required or later.
+// A promotion or a restore can keep the record without its chunks. So with required 0, a run of an earlier history is checked once.
+func (s *wantScheduler) checkOutput(name string, instance model.PartitionHead, required api.Position) (OutputState, error) {
 	if s.environment.CheckOutput == nil || !instance.Output.IsChunked() {
-		return true, nil
+		return OutputStored, nil
 	}
-	name, required := want.Partition, want.Position
-	if !want.NeedsCurrentInstance() || want.Position < instance.Position {
+	if required == 0 {
 		start, err := s.lineage.ReadStart(name, instance)
 		if err != nil {
-			return false, err
+			return OutputUnverified, err
 		}
 		// The check is also right if the start of the history is unreadable.
 		history, found, _ := s.environment.Reader.ReadEvent(model.HistoryStream(s.state.Realm), api.StreamEnd)
 		if found && history.Position < start.Position {
-			return true, nil
+			return OutputStored, nil
 		}
 		required = history.Position
 	}
 	input := model.Input{Instance: api.Instance{Partition: name, RunID: instance.RunID}, Output: instance.Output}
-	state := s.environment.CheckOutput(input, required, s.state.Position)
-	if state == OutputStored {
-		return true, nil
+	return s.environment.CheckOutput(input, required, s.state.Position), nil
+}
+
+// verifyOutput reports whether the output of instance may satisfy want, and taints it if it is lost.
+// Nodes can lose chunks at any time, so a want that needs a current instance has an earlier one checked again.
+func (s *wantScheduler) verifyOutput(want *model.Want, instance model.PartitionHead) (isStored bool, _ error) {
+	name, required := want.Partition, want.Position
+	if !want.NeedsCurrentInstance() || want.Position < instance.Position {
+		required = 0
+	}
+	state, err := s.checkOutput(name, instance, required)
+	if err != nil || state == OutputStored {
+		return err == nil, err
 	}
 	s.staleWaiters.push(newPartitionKey(name))
 	if state == OutputLost && s.countOpen(model.KindTaint) < model.MaxOpenTaints/4 {
@@ -73,6 +81,10 @@ func (s *wantScheduler) taintLostInputs(name string, target *model.Target, input
 // too, because the new output may differ. A round creates one such taint, so that the next one finds the partitions invalid.
 func (s *wantScheduler) taintLostOutputs(name string, paths []string) {
 	s.timers.put(name, s.environment.RealmTime)
+	s.createLostOutputTaint(paths)
+}
+
+func (s *wantScheduler) createLostOutputTaint(paths []string) {
 	if !s.decided[lostOutputKey] && !s.isDelayed(lostOutputKey) {
 		s.addDecision(lostOutputKey).CreateTaint(model.GeneratedIDPrefix+"lost:"+s.generateID(), model.TaintCreated{
 			Partition: s.state.Realm + "/" + formatList(paths), Reason: model.LostReason,

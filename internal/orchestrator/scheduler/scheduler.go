@@ -225,6 +225,9 @@ func (s *Scheduler) planRound() {
 	}
 	s.lineage.startRound()
 	s.rebuilds.planStaleInstances(isPollDue)
+	if isPollDue && s.hasEpoch {
+		s.attemptStep(outputScanKey, s.wants.scanInheritedOutputs)
+	}
 	s.wants.evaluateChanges()
 	s.wants.planRuns()
 	s.hasBacklog = s.hasBacklog || s.wants.hasPendingPartitions() || s.dirty.Len()+s.wants.decidedWants.Len()+s.lineage.unfinished.Len() > 0

@@ -1,8 +1,10 @@
 package machine
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/bincodec"
@@ -16,6 +18,8 @@ type Handover struct {
 	Logs          []HandoverLog
 	RetiredRealms []string
 	PriorityMarks *priority.Marks
+	// RealmTime is the primary's clock when it answered. DescribeHandover leaves it zero.
+	RealmTime time.Time
 }
 
 // HandoverLog describes the own log, a mirror or an archive. The fields are as in History.
@@ -53,6 +57,7 @@ func (h Handover) Append(buffer []byte) []byte {
 		return bincodec.AppendList(event.AppendMark(buffer, log.Watermark), log.Fences, appendFence)
 	})
 	buffer = bincodec.AppendList(buffer, h.RetiredRealms, bincodec.AppendBytes[string])
+	buffer = binary.AppendVarint(buffer, h.RealmTime.UnixMicro())
 	return append(bincodec.AppendBool(buffer, h.PriorityMarks != nil), h.PriorityMarks.Encode()...)
 }
 
@@ -64,7 +69,7 @@ func ReadHandover(reader *bincodec.Reader) (handover Handover) {
 	handover.Logs = bincodec.ReadList(reader, func(reader *bincodec.Reader) HandoverLog {
 		return HandoverLog{Realm: readRealm(reader), Name: readRealm(reader), Watermark: event.ReadMark(reader), Fences: bincodec.ReadList(reader, readFence)}
 	})
-	handover.RetiredRealms = ReadRealms(reader)
+	handover.RetiredRealms, handover.RealmTime = ReadRealms(reader), readTime(reader)
 	if reader.Bool() {
 		handover.PriorityMarks = priority.ReadMarks(reader)
 	}

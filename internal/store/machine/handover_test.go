@@ -9,6 +9,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/bincodec"
+	"github.com/kolvana/realmlog/internal/base/knownissue"
 	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/store/machine"
 	"github.com/kolvana/realmlog/internal/store/machine/machinetest"
@@ -83,6 +84,26 @@ func TestPlannedSwitchCarriesFencesAndRetirements(t *testing.T) {
 	require.Equal(t, []string{"site"}, promoted.ListRetiredRealms())
 	origin, _ := promoted.Origin("site")
 	require.True(t, origin.IsFenced(buildLineage("fenced")))
+}
+
+func TestKnownIssuePlannedSwitchCarriesAForkArchiveThatTheStandbyHasMissed(t *testing.T) {
+	disk, site := vfs.NewMemory(), machinetest.NewRealm(t, "site", 10)
+	hq, standby := machinetest.NewRealm(t, ownRealm, 0), machinetest.Open(t, machine.Config{FS: disk, Realm: standbyRealm})
+	hq.Mirror(site, 10)
+	hq.Commit(machine.EncodeFork("site", 0, "conflict", buildLineage("other")))
+	command, resolution, err := hq.View().PlanForkResolution("site", "")
+	require.NoError(t, err)
+	require.NoError(t, hq.Commit(command)[0].Err)
+	standby.Mirror(site, 5)
+	standby.Mirror(hq, hq.View().Position())
+	handover := describeHandover(t, hq)
+	missing, err := standby.View().ListMissingArchives(*handover)
+	require.NoError(t, err)
+	require.Equal(t, []api.RestoredLog{{Name: resolution.Archive, Position: 10, Source: "realm hq"}}, missing)
+
+	promoted := changeRole(t, standby, disk, machine.RoleChange{Realm: ownRealm, IncarnationID: machine.NewPromotionID("first"), Handover: handover})
+	_, err = promoted.View().ReadEvents(api.ReadEventsRequest{Realm: resolution.Archive})
+	knownissue.ExpectFailure(t, err == nil, "a fork archive that the standby has missed stays at the old data centre")
 }
 
 // A new field of the replicated state needs a decision in buildRoleManifest or adoptHandover, and then an entry here.

@@ -11,9 +11,9 @@ import (
 )
 
 // The ID of an incarnation tells what has started it. That of a promotion continues with its epoch and
-// epochSeparator, except in format versions before 4, where the epoch is one above that of its parent.
+// epochSeparator, except in that of an earlier release, whose epoch is one above that of its parent.
 const (
-	promotionIDPrefix = "promotion-"
+	promotionIDPrefix = history.PromotionIDPrefix
 	epochSeparator    = "."
 	// RecoveryIDPrefix starts the ID of the incarnation of a recovery.
 	RecoveryIDPrefix = "recovery-"
