@@ -92,6 +92,7 @@ Hashes from between eaad2ed and 4e80d14, and from between 95c02e4 and 4250d2a, n
 | [fleet-sized-answers](fleet-sized-answers.md) | How do tokens, status, metrics and the console stay small with 3,000 sites? |
 | [restore-planner](restore-planner.md) | Which copy of each log does a restore take? |
 | [standby](standby.md) | How do sites find a promoted standby, and who may fence the old headquarters? |
+| [headquarters-rank](headquarters-rank.md) | Which of two data centres that serve headquarters is fenced? |
 | [promotion-in-place](promotion-in-place.md) | How do a promotion and a recovery avoid copying the logs? |
 | [bug-promotion-losses](bug-promotion-losses.md) | How could a promotion lose large outputs, or a committed entry? |
 | [bare-versions](bare-versions.md) | How is a version without a history treated after a restore? |
