@@ -151,6 +151,7 @@ Hashes from between eaad2ed and 4e80d14, and from between 95c02e4 and 4250d2a, n
 | [greenhouse-example](greenhouse-example.md) | How does the demo run from one binary? |
 | [build-rule](build-rule.md) | Which one function says whether a partition is current? |
 | [build-confirmations](build-confirmations.md) | What does a want say about a cause that only another realm can see? |
+| [times-in-names](times-in-names.md) | Which digits of a name are a time? |
 | [partition-times](partition-times.md) | How does a time map to a partition? |
 | [mirrored-sources](mirrored-sources.md) | How are sources in other realms tracked? |
 | [job-versions-and-secrets](job-versions-and-secrets.md) | What does a job's version cover, and which job gets a secret? |
