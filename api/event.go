@@ -94,6 +94,9 @@ func loadWord(text string) uint64 { return binary.LittleEndian.Uint64([]byte(tex
 // ConsumerStreamPrefix starts the NAME of each stream REALM/NAME that holds the cursor of a named consumer.
 const ConsumerStreamPrefix = "consumer/"
 
+// MQTTSessionPrefix starts the NAME of each stream REALM/NAME that holds the session of an MQTT client.
+const MQTTSessionPrefix = "mqtt/session/"
+
 // MetadataStreamSuffix follows the name of a stream in that of its KurrentDB metadata stream.
 // So each prefix that selects a stream, as in a grant, also selects its metadata.
 const MetadataStreamSuffix = "$$metadata"

@@ -24,6 +24,14 @@ func IsDeleted(err error) bool {
 	return code == api.CodeEventsDeleted || code == api.CodeUnavailable && strings.HasPrefix(api.AsError(err, code).Message, deletedMessagePrefix)
 }
 
+// FilteredCopyMessage is part of the error with which an origin refuses the deleted events of a filtered copy.
+const FilteredCopyMessage = "does not supply the deleted events of a filtered copy"
+
+// IsDeletedFromFilteredCopy reports whether a read needs deleted events that this realm can never get again. Only the text of that error crosses a link.
+func IsDeletedFromFilteredCopy(err error) bool {
+	return IsDeleted(err) && strings.Contains(err.Error(), FilteredCopyMessage)
+}
+
 // LostMessage is part of the error of a read that needs events which only a lost archive had.
 const LostMessage = "the events were lost with the previous archive"
 

@@ -89,7 +89,7 @@ func (h *linkHandler) isFiltered(remote, origin string) (bool, error) {
 func (h *linkHandler) checkUnfilteredAccess(remote, origin string) error {
 	isFiltered, err := h.isFiltered(remote, origin)
 	if isFiltered {
-		return fmt.Errorf("realm %q exports only a part of its log to realm %q, and does not supply the deleted events of a filtered copy", origin, remote)
+		return fmt.Errorf("realm %q exports only a part of its log to realm %q, and %s", origin, remote, event.FilteredCopyMessage)
 	}
 	return err
 }

@@ -64,6 +64,22 @@ func runMosquittoClient(t *testing.T, program, address string, arguments ...stri
 	return string(output)
 }
 
+// startMosquitto runs a broker on port, with settings after those of its listener.
+func startMosquitto(t *testing.T, port int, settings string) *exec.Cmd {
+	configPath := filepath.Join(t.TempDir(), "mosquitto.conf")
+	// A change of the user would clear Pdeathsig. Only root makes one.
+	config := fmt.Sprintf("user root\nlistener %d 127.0.0.1\nallow_anonymous true\n%s", port, settings)
+	require.NoError(t, os.WriteFile(configPath, []byte(config), 0o600))
+	broker := exec.Command("mosquitto", "-c", configPath)
+	broker.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	require.NoError(t, broker.Start())
+	t.Cleanup(func() {
+		_ = broker.Process.Kill()
+		_ = broker.Wait()
+	})
+	return broker
+}
+
 func TestMosquittoPubReachesHeadquartersFromACutOffSite(t *testing.T) {
 	requireMosquitto(t)
 	f := startFleet(t, harness.Options{Shape: harness.Shape{Sites: 1, Nodes: 1}})
@@ -88,18 +104,7 @@ func TestMosquittoBridgeForwardsBothWaysAcrossARestart(t *testing.T) {
 	f := startFleet(t, harness.Options{})
 	port := harness.ReservePorts(t, 1)
 	brokerAddress := fmt.Sprint("127.0.0.1:", port)
-	configPath := filepath.Join(t.TempDir(), "mosquitto.conf")
-	// A change of the user would clear Pdeathsig. Only root makes one.
-	config := fmt.Sprintf("user root\nlistener %d 127.0.0.1\nallow_anonymous true\nconnection realmlog\naddress %s\nremote_clientid bridge\n"+
-		"cleansession false\nrestart_timeout 1\ntopic plant/# both 2\n", port, f.address)
-	require.NoError(t, os.WriteFile(configPath, []byte(config), 0o600))
-	broker := exec.Command("mosquitto", "-c", configPath)
-	broker.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	require.NoError(t, broker.Start())
-	t.Cleanup(func() {
-		_ = broker.Process.Kill()
-		_ = broker.Wait()
-	})
+	startMosquitto(t, port, fmt.Sprintf("connection realmlog\naddress %s\nremote_clientid bridge\ncleansession false\nrestart_timeout 1\ntopic plant/# both 2\n", f.address))
 	f.requirePayloads("hq/mqtt/$SYS/broker/connection/bridge/state", "1")
 	subscribe := []string{"-c", "-i", "valve", "-q", "1", "-t", "plant/#"}
 	runMosquittoClient(t, "mosquitto_sub", brokerAddress, append(subscribe, "-E")...)

@@ -65,7 +65,7 @@ func (f fixture) waitForEvents(stream string, count int) (events []api.Event) {
 		}
 		return err
 	})
-	require.Len(f.t, events, count)
+	require.Equal(f.t, count, len(events), "count of events of stream %s", stream)
 	return events
 }
 
@@ -145,6 +145,36 @@ func receiveV3[Packet v3.ControlPacket](c v3Client) Packet {
 	return received.(Packet)
 }
 
+// publish sends at QoS 1, and waits for the acknowledgement.
+func (c v3Client) publish(topic, payload string) {
+	c.t.Helper()
+	c.send(newV3Publish(topic, 1, 1, payload))
+	receiveV3[*v3.PubackPacket](c)
+}
+
+func (c v3Client) subscribe(filter string) {
+	c.t.Helper()
+	c.send(newV3Subscribe(filter))
+	require.Equal(c.t, []byte{1}, receiveV3[*v3.SubackPacket](c).ReturnCodes)
+}
+
+// receivePayloads acknowledges each message.
+func (c v3Client) receivePayloads(expected ...string) {
+	c.t.Helper()
+	for _, payload := range expected {
+		received := receiveV3[*v3.PublishPacket](c)
+		require.Equal(c.t, payload, string(received.Payload))
+		c.send(newV3Puback(received.MessageID))
+	}
+}
+
+// disconnect returns once the node has saved the session.
+func (c v3Client) disconnect() {
+	c.t.Helper()
+	c.send(v3.NewControlPacket(v3.Disconnect))
+	requireClosed(c.t, c)
+}
+
 // requireClosed fails if the node sends anything else, or keeps the connection open.
 func requireClosed(t *testing.T, conn net.Conn) {
 	t.Helper()
@@ -177,6 +207,12 @@ func receiveV5[Packet v5.Packet](c v5Client) Packet {
 	require.NoError(c.t, err)
 	require.IsType(c.t, *new(Packet), received.Content)
 	return received.Content.(Packet)
+}
+
+func (c v5Client) subscribe(filter string) {
+	c.t.Helper()
+	c.send(&v5.Subscribe{PacketID: 1, Subscriptions: []v5.SubOptions{{Topic: filter, QoS: 1}}})
+	require.Equal(c.t, []byte{1}, receiveV5[*v5.Suback](c).Reasons)
 }
 
 // publish sends at QoS 1. The parameter properties has pairs of name and value.

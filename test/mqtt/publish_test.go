@@ -38,7 +38,12 @@ func TestVersion5RefusesWithAReason(t *testing.T) {
 	}
 	// QoS 0 has no acknowledgement that could refuse.
 	device.send(&v5.Publish{Topic: "$x", Payload: []byte("unroutable")})
-	f.requirePayloads(deadLetterStream, "unroutable")
+	// The payload above the limit has three parts.
+	letters := f.waitForEvents(deadLetterStream, 11)
+	for index, letter := range letters {
+		require.Equal(t, index < 10, bytes.Contains(letter.Metadata, []byte(`"refused":true`)), "dead letter %d", index)
+	}
+	require.Equal(t, "unroutable", string(letters[10].Data))
 	f.waitForEvents("hq/a/b", 1)
 }
 

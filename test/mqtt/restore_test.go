@@ -2,6 +2,7 @@ package mqtt_test
 
 import (
 	"context"
+	"errors"
 	"path/filepath"
 	"testing"
 
@@ -72,5 +73,41 @@ func TestSubscriptionsReceiveEveryEventOfANewHistory(t *testing.T) {
 	f.appendPayloads(stream, "new 3")
 	for name := range devices {
 		receivePayloads(name, "new 1", "new 2", "new 3")
+	}
+	f.store = site
+	f.requireSkips("site-01", "connected", "offline")
+}
+
+func TestSessionsOfARestoredSiteRepeatNoCommand(t *testing.T) {
+	const stream = "hq/commands/7"
+	f := startFleet(t, harness.Options{Shape: harness.Shape{Sites: 1, Nodes: 1}, HQExports: []string{"hq/commands/"}})
+	f.WaitForMirror("hq", "site-01")
+	f.appendPayloads(stream, "before the subscription")
+	f.WaitForMirror("site-01", "hq")
+	address := f.Node("site-01-1").MQTTAddress
+	for _, clientID := range []string{"with a delivery", "without a delivery"} {
+		device, _ := connectV3(t, dial(t, address), newV3Connect(clientID, false))
+		device.subscribe("$realms/hq/commands/#")
+		if clientID == "with a delivery" {
+			f.appendPayloads(stream, "acknowledged")
+			device.receivePayloads("acknowledged")
+		}
+		device.disconnect()
+	}
+	f.WaitForMirror("hq", "site-01")
+	f.Wipe("site-01-1")
+	f.appendPayloads(stream, "during the restore")
+	f.Restart("site-01-1")
+	f.FetchStatus("site-01-1")
+	harness.WaitUntil(t, func(context.Context) error {
+		if result := f.RunCommand("site-01", "restore", "--yes", "--from-mirror", f.Node("hq-1").GRPCAddress); result.ExitCode != 0 {
+			return errors.New(result.Stderr)
+		}
+		return nil
+	})
+	f.WaitForReady("site-01-1")
+	for _, clientID := range []string{"with a delivery", "without a delivery"} {
+		device, _ := connectV3(t, dial(t, address), newV3Connect(clientID, false))
+		device.receivePayloads("during the restore")
 	}
 }

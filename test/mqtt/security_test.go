@@ -78,7 +78,9 @@ func TestUsersAndGrantsApply(t *testing.T) {
 	require.False(t, answer.SessionPresent)
 	readOnly.send(newV3Publish("own/a", 1, 1, "never acknowledged"))
 	requireClosed(t, readOnly)
-	f.requirePayloads(deadLetterStream, "denied")
+	refusing, _ := f.logIn("$token", readerToken)
+	require.EqualValues(t, 0x87, refusing.publish("own/a", "refused without a dead letter").ReasonCode)
+	f.requirePayloads(deadLetterStream, "1", "denied")
 
 	users.RemoveUser("sensor")
 	require.NoError(t, users.Write(f.Certificates().UsersPath()))

@@ -1,17 +1,12 @@
 package mqtt_test
 
 import (
-	"context"
-	"crypto/rand"
-	"errors"
-	"slices"
 	"testing"
 
 	v5 "github.com/eclipse/paho.golang/packets"
 	v3 "github.com/eclipse/paho.mqtt.golang/packets"
 	"github.com/stretchr/testify/require"
 
-	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/test/harness"
 )
 
@@ -66,46 +61,4 @@ func TestSubscriptionOptionsOfVersion5(t *testing.T) {
 	f.appendPayloads("hq/a", "unsubscribed")
 	f.appendPayloads("hq/c", "third")
 	require.Equal(t, "third", string(receiveV5[*v5.Publish](device).Payload))
-}
-
-func TestDeviceReturnsToACutOffSiteThatHasDeletedItsSession(t *testing.T) {
-	f := startFleet(t, harness.Options{Shape: harness.Shape{Sites: 1, Nodes: 1}, ArchiveURL: "file://" + t.TempDir(), RetentionBytes: 32 << 20})
-	f.store = f.NewClient("site-01")
-	address := f.Node("site-01-1").MQTTAddress
-	devices := map[string]v3Client{}
-	for _, name := range []string{"expired", "stalled"} {
-		devices[name], _ = connectV3(t, dial(t, address), newV3Connect(name, false))
-		devices[name].send(newV3Subscribe("commands/" + name))
-		receiveV3[*v3.SubackPacket](devices[name])
-	}
-	devices["expired"].send(v3.NewControlPacket(v3.Disconnect))
-	requireClosed(t, devices["expired"])
-	f.appendPayloads("site-01/commands/stalled", "deleted")
-	receiveV3[*v3.PublishPacket](devices["stalled"])
-	end := f.FetchStatus("site-01-1").Position
-	filler := make([]byte, api.MaxEventBytes)
-	for range 40 {
-		_, _ = rand.Read(filler)
-		f.appendPayloads("site-01/filler", string(filler))
-	}
-	harness.WaitUntil(t, func(context.Context) error {
-		logs := f.FetchStatus("site-01-1").Storage.Logs
-		if slices.ContainsFunc(logs, func(log api.StoredLog) bool { return log.Name == "site-01" && log.FirstLocalPosition > end }) {
-			return nil
-		}
-		return errors.New("the site has not deleted the sessions")
-	})
-	// This message writes the record again, with the position of the deleted command.
-	devices["stalled"].send(newV3Publish("state", 2, 1, "stalled"))
-	receiveV3[*v3.PubrecPacket](devices["stalled"])
-	f.Cut("site-01")
-
-	expired, answer := connectV3(t, dial(t, address), newV3Connect("expired", false))
-	require.Zero(t, answer.ReturnCode)
-	require.False(t, answer.SessionPresent)
-	expired.send(newV3Publish("commands/stalled", 2, 1, "new"))
-	receiveV3[*v3.PubrecPacket](expired)
-	stalled, answer := connectV3(t, dial(t, address), newV3Connect("stalled", false))
-	require.True(t, answer.SessionPresent)
-	require.Equal(t, "new", string(receiveV3[*v3.PublishPacket](stalled).Payload))
 }

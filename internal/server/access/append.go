@@ -83,6 +83,9 @@ func authorizeAppend(principal *auth.Principal, appends []api.StreamAppend) (err
 		if err == nil && (!isCondition || !hasEvents) {
 			err = principal.Require(selectWriteRole(part), part.Stream)
 		}
+		if err == nil && !isCondition {
+			err = authorizeSessionRecord(principal, part.Stream)
+		}
 		if err != nil {
 			return err
 		}

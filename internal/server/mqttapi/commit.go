@@ -20,11 +20,13 @@ const (
 	maxRetryDelay = 500 * time.Millisecond
 )
 
+var errUnknownPacketID = packet.Errorf(packet.PacketIDNotFound, "no stored message with this packet identifier awaits its release")
+
 // commitRequests is the committer's step. It ends the connection if it cannot answer all requests in order.
 func (c *connection) commitRequests(requests []*request) (isAnswered bool) {
 	err := c.answerRequests(requests)
 	if err == nil && c.subscriptions.takeDueSave() {
-		err = c.session.save(c.appendContext, c.subscriptions.listStates())
+		err = c.saveSession(c.subscriptions.listStates())
 	}
 	if err != nil && c.userContext.Err() == nil {
 		c.disconnect(convertError(err))
@@ -55,14 +57,14 @@ func (c *connection) answerRequests(requests []*request) error {
 }
 
 func (c *connection) mapMessages(requests []*request) {
-	var publisher string
+	var user, clientID string
 	if c.subscriptions.hasNoLocal() {
-		publisher = c.session.clientID
+		user, clientID = c.session.user, c.session.clientID
 	}
 	for _, message := range requests {
-		if message.packetType == packet.TypePublish {
+		if message.packetType == packet.TypePublish && message.refusal == nil {
 			message.stream, message.event, message.refusal = c.server.mapMessage(c.server.Realm, &message.publish)
-			message.event.Metadata = encodeMetadata(&message.publish, publisher)
+			message.event.Metadata = encodeMetadata(&message.publish, user, clientID)
 		}
 	}
 }
@@ -75,11 +77,13 @@ func (c *connection) commitMessages(requests []*request) error {
 		batch.addRequest(added)
 	}
 	var err error
-	// The record also keeps a replaced connection from storing its will after the client has returned.
-	if batch.hasChangedPending || requests[0].isWill {
-		err = c.session.commit(c.appendContext, batch.appends, batch.pending, c.subscriptions.listStates())
-	} else {
-		_, err = appendWithRetries(c.appendContext, c.server.Backend, batch.appends)
+	switch {
+	case requests[0].isWill:
+		err = c.commitSession(batch.appends, batch.pending, c.subscriptions.listStates(), nil)
+	case batch.hasChangedPending:
+		err = c.commitSession(batch.appends, batch.pending, c.subscriptions.listStates(), c.session.will)
+	default:
+		err = c.session.appendMessages(c.appendContext, batch.appends)
 	}
 	switch first := requests[0]; {
 	case err == nil:
@@ -95,13 +99,46 @@ func (c *connection) commitMessages(requests []*request) error {
 	case first.packetType == packet.TypePublish && first.refusal == nil:
 		first.refusal = convertError(err)
 		return c.commitMessages(requests)
-	case api.CodeOf(err) == api.CodeStreamSealed && api.AsError(err, api.CodeInternal).Stream == c.formatDeadLetterStream():
+	case isSealRefusal(err, c.formatDeadLetterStream()):
 		c.sealedDeadLetterStreamCount++
+		return c.commitMessages(requests)
+	case first.refusal != nil && c.canRefuse(&first.publish) && !first.omitsDeadLetter:
+		first.omitsDeadLetter = true
 		return c.commitMessages(requests)
 	case first.refusal != nil:
 		return packet.Errorf(first.refusal.Reason, "%v; the dead letter was refused too: %v", first.refusal, err)
 	}
 	return err
+}
+
+// canRefuse reports whether the acknowledgement of publish has a reason code.
+func (c *connection) canRefuse(publish *packet.Publish) bool {
+	return publish.QoS > 0 && c.encoder.Version == packet.V5
+}
+
+// isSealRefusal reports whether err says that stream is sealed. Once retention has deleted its events, every ID counts as expired.
+func isSealRefusal(err error, stream string) bool {
+	refusal := api.AsError(err, api.CodeInternal)
+	return (refusal.Code == api.CodeStreamSealed || refusal.Code == api.CodeEventIDExpired) && refusal.Stream == stream
+}
+
+// saveSession commits subscriptions as those of the session.
+func (c *connection) saveSession(subscriptions []subscriptionState) error {
+	return c.commitSession(nil, c.session.pending, subscriptions, c.session.will)
+}
+
+// commitSession appends messages, and atomically replaces the state of the session.
+func (c *connection) commitSession(messages []api.StreamAppend, pending pendingMessages, subscriptions []subscriptionState, will *recordedWill) error {
+	state := c.buildDeliveryState(subscriptions)
+	err := c.session.commit(c.appendContext, messages, pending, state, will)
+	if err == nil {
+		c.subscriptions.setSequenceLimit(state.PacketSequenceLimit)
+	}
+	return err
+}
+
+func (c *connection) buildDeliveryState(subscriptions []subscriptionState) deliveryState {
+	return deliveryState{Subscriptions: subscriptions, PacketSequenceLimit: c.subscriptions.proposeSequenceLimit()}
 }
 
 // formatDeadLetterStream returns the first stream for dead letters that is not known to be sealed.
@@ -128,10 +165,13 @@ type messageBatch struct {
 func (b *messageBatch) addRequest(added *request) {
 	publish := &added.publish
 	if added.packetType == packet.TypePubrel {
+		// Some clients release a refused message too, and report the reason code of the PUBCOMP.
+		refusal := errUnknownPacketID
 		if _, isPending := b.pending[publish.PacketID]; isPending {
 			delete(b.editPending(), publish.PacketID)
+			refusal = nil
 		}
-		b.answers = b.encoder.AppendAcknowledgement(b.answers, packet.TypePubcomp, publish.PacketID, nil)
+		b.answers = b.encoder.AppendAcknowledgement(b.answers, packet.TypePubcomp, publish.PacketID, refusal)
 		return
 	}
 	answerType := packet.TypePuback
@@ -141,8 +181,9 @@ func (b *messageBatch) addRequest(added *request) {
 	var refusal *packet.Error
 	switch {
 	case publish.QoS == 2 && b.pending.contains(publish):
-	case added.refusal != nil && publish.QoS > 0 && b.encoder.Version == packet.V5:
+	case added.refusal != nil && b.canRefuse(publish):
 		refusal = added.refusal
+		b.addDeadLetters(added)
 	default:
 		b.addMessage(added)
 	}
@@ -157,11 +198,19 @@ func (b *messageBatch) addMessage(added *request) {
 	}
 	if added.refusal == nil {
 		b.addEvents(added.stream, added.event)
+	} else {
+		b.addDeadLetters(added)
+	}
+}
+
+// addDeadLetters is also for a message whose acknowledgement refuses it, because bridges and many clients drop that.
+func (b *messageBatch) addDeadLetters(added *request) {
+	if added.omitsDeadLetter {
 		return
 	}
 	stream := b.formatDeadLetterStream()
 	b.server.logWarning("an MQTT message cannot be stored in its stream", "client_id", b.session.clientID, "dead_letter_stream", stream, "error", added.refusal)
-	b.addEvents(stream, buildDeadLetters(&added.publish, added.refusal, b.session.user, b.session.clientID)...)
+	b.addEvents(stream, b.buildDeadLetters(added)...)
 }
 
 func (b *messageBatch) editPending() pendingMessages {
@@ -227,9 +276,6 @@ func retryDuringOutage(ctx context.Context, attempt func(context.Context) error)
 }
 
 func appendWithRetries(ctx context.Context, store api.Store, appends []api.StreamAppend) (results []api.AppendResult, _ error) {
-	if len(appends) == 0 {
-		return nil, nil
-	}
 	err := retryDuringOutage(ctx, func(ctx context.Context) (err error) {
 		results, err = store.Append(ctx, appends...)
 		return err

@@ -10,6 +10,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
@@ -29,8 +30,6 @@ const (
 	tlsBufferBytes = 128
 )
 
-var errTakenOver = packet.Errorf(packet.SessionTakenOver, "another connection has the same user and client identifier")
-
 // connection serves one client. Its reader decodes packets into queue. The committer, a goroutine
 // that exists only while queue has work, alone uses session. Each subscription has another goroutine.
 type connection struct {
@@ -49,8 +48,11 @@ type connection struct {
 	isBridge                   bool
 	// silenceTimeout is 0 for a client without a keep-alive.
 	silenceTimeout time.Duration
-	// will belongs to the reader.
-	will *packet.Publish
+	// will and endsSession belong to the reader.
+	will        *packet.Publish
+	endsSession bool
+	// openedVersion is that of the record which has opened the session, and nil until then.
+	openedVersion atomic.Pointer[api.Version]
 	// sealedDeadLetterStreamCount belongs to the committer.
 	sealedDeadLetterStreamCount int
 
@@ -76,12 +78,12 @@ func (c *connection) cleanUp() {
 }
 
 // configure applies an authenticated CONNECT.
-func (c *connection) configure(ctx context.Context, connect *packet.Connect) packet.Acceptance {
+func (c *connection) configure(ctx context.Context, connect *packet.Connect, connectTime time.Time) packet.Acceptance {
 	acceptance := packet.Acceptance{ReceiveMaximum: maxQueuedRequests, MaxPacketBytes: maxPacketBytes}
 	if connect.ClientID == "" {
 		acceptance.AssignedClientID = api.NewID()
 	}
-	c.session = newSession(c.server.Backend, c.server.Realm, auth.PrincipalFrom(ctx).Name, cmp.Or(connect.ClientID, acceptance.AssignedClientID))
+	c.session = newSession(c.server.Backend, c.server.Realm, auth.PrincipalFrom(ctx).Name, cmp.Or(connect.ClientID, acceptance.AssignedClientID), connectTime)
 	c.userContext = ctx
 	c.appendContext = c.server.grantAdapterStreams(ctx, c.session.stream)
 	c.isBridge = connect.IsBridge
@@ -133,7 +135,7 @@ func (c *connection) disconnect(cause *packet.Error) {
 // run is the reader. It returns when the input has ended and is committed, or when a commit has failed.
 func (c *connection) run() {
 	defer c.cleanUp()
-	err := c.subscriptions.startMissing(c.session.savedSubscriptions)
+	err := c.subscriptions.startMissing()
 	if err == nil {
 		err = c.readPackets()
 	}
@@ -144,8 +146,14 @@ func (c *connection) finish(readErr error) {
 	if c.will != nil {
 		c.queue.push(&request{packetType: packet.TypePublish, publish: *c.will, isWill: true})
 	}
-	c.subscriptions.requestFinalSave()
+	c.subscriptions.requestSave()
 	isCommitted := c.queue.close()
+	if c.endsSession && isCommitted {
+		if err := c.session.end(c.appendContext); err != nil {
+			c.disconnect(convertError(err))
+		}
+	}
+	c.withdrawWill()
 	if violation, hasReason := errors.AsType[*packet.Error](readErr); hasReason && isCommitted {
 		c.disconnect(violation)
 	}
@@ -162,6 +170,12 @@ func (c *connection) readPackets() error {
 		header, err := packet.ReadHeader(c.input)
 		if err != nil {
 			return err
+		}
+		if header.Length > maxPacketBytes {
+			if err := c.readOversizedPacket(header); err != nil {
+				return err
+			}
+			continue
 		}
 		body, reservation, err := c.readBody(header.Length)
 		if err != nil {
@@ -191,9 +205,6 @@ func (c *connection) setReadTimeout(timeout time.Duration) {
 
 // readBody reserves and allocates a long packet as its bytes arrive, so a declared length costs nothing.
 func (c *connection) readBody(length int) (body []byte, _ *budget.Reservation, _ error) {
-	if length > maxPacketBytes {
-		return nil, nil, packet.Errorf(packet.PacketTooLarge, "a packet has %d bytes; the limit is %d", length, maxPacketBytes)
-	}
 	memory := budget.Request{Client: c.client, Timeout: budget.MaxRequestWait}
 	defer memory.Release()
 	for len(body) < length {
@@ -237,10 +248,11 @@ func (c *connection) decodePacket(header packet.Header, body []byte) (_ *request
 		c.writePackets(c.encoder.AppendPingResponse(nil))
 		return nil, nil
 	case packet.TypeDisconnect:
-		reason, err := packet.DecodeDisconnect(version, body)
-		if err == nil && reason == packet.Success {
+		disconnect, err := packet.DecodeDisconnect(version, body)
+		if err == nil && disconnect.Reason == packet.Success {
 			c.will = nil
 		}
+		c.endsSession = err == nil && disconnect.EndsSession
 		return nil, err
 	default:
 		err = packet.Errorf(packet.ProtocolError, "a packet of type %d is not expected", header.Type)

@@ -2,8 +2,9 @@ package mqttapi
 
 import (
 	"encoding/json"
-	"fmt"
-	"slices"
+	"strconv"
+	"time"
+	"unicode/utf8"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/server/mqttapi/packet"
@@ -16,31 +17,18 @@ const (
 	versionProperty = "version"
 )
 
-const (
-	deadLetterType = "MqttDeadLetter"
-	// deadLetterPartBytes leaves half of an event to the metadata, whose escapes can multiply the properties.
-	deadLetterPartBytes = api.MaxEventBytes / 2
-)
-
 // messageMetadata is the metadata of the event for a message.
 type messageMetadata struct {
 	UserProperties  [][2]string `json:"user_properties,omitempty"`
 	ContentType     string      `json:"content_type,omitempty"`
 	ResponseTopic   string      `json:"response_topic,omitempty"`
 	CorrelationData []byte      `json:"correlation_data,omitempty"`
-	// ClientID is set in a dead letter, and for a client that does not want to receive its own messages.
+	IsPayloadUTF8   bool        `json:"payload_is_utf8,omitempty"`
+	ExpirySeconds   *uint32     `json:"message_expiry_seconds,omitempty"`
+	IsRetained      bool        `json:"retain,omitempty"`
+	// ClientID is set in a dead letter. With User, it also names a publisher that does not want to receive its own messages.
 	ClientID string `json:"mqtt_client_id,omitempty"`
-}
-
-// deadLetterMetadata describes a message that could not be stored in its stream.
-type deadLetterMetadata struct {
-	Topic string `json:"topic"`
-	Error string `json:"error"`
-	User  string `json:"user"`
-	messageMetadata
-	// Part counts from 1. Both are omitted for a payload that fits one event.
-	Part      int `json:"part,omitempty"`
-	PartCount int `json:"part_count,omitempty"`
+	User     string `json:"mqtt_user,omitempty"`
 }
 
 func findUserProperty(publish *packet.Publish, name string) (value string, found bool) {
@@ -56,7 +44,8 @@ func newMessageMetadata(publish *packet.Publish, clientID string) messageMetadat
 	properties := &publish.Properties
 	return messageMetadata{
 		UserProperties: properties.User, ContentType: properties.ContentType, ResponseTopic: properties.ResponseTopic,
-		CorrelationData: properties.CorrelationData, ClientID: clientID,
+		CorrelationData: properties.CorrelationData, IsPayloadUTF8: properties.IsPayloadUTF8, ExpirySeconds: properties.MessageExpiry,
+		IsRetained: publish.IsRetained, ClientID: clientID,
 	}
 }
 
@@ -66,39 +55,52 @@ func encodeJSON(value any) []byte {
 	return encoded
 }
 
-// encodeMetadata returns nil if the fields of an event have everything.
-func encodeMetadata(publish *packet.Publish, clientID string) []byte {
+// encodeMetadata returns nil if the fields of an event have everything. The parameters user and clientID are empty unless they must be stored.
+func encodeMetadata(publish *packet.Publish, user, clientID string) []byte {
 	metadata := newMessageMetadata(publish, clientID)
+	metadata.User = user
 	metadata.UserProperties = nil
 	for _, pair := range publish.Properties.User {
 		if pair[0] != idProperty && pair[0] != typeProperty {
 			metadata.UserProperties = append(metadata.UserProperties, pair)
 		}
 	}
-	if len(metadata.UserProperties)+len(metadata.ContentType)+len(metadata.ResponseTopic)+len(metadata.CorrelationData)+len(clientID) == 0 {
+	hasFlag := metadata.IsPayloadUTF8 || metadata.IsRetained || metadata.ExpirySeconds != nil
+	if !hasFlag && len(metadata.UserProperties)+len(metadata.ContentType)+len(metadata.ResponseTopic)+len(metadata.CorrelationData)+len(clientID) == 0 {
 		return nil
 	}
 	return encodeJSON(metadata)
 }
 
-func isPublishedBy(stored *api.Event, clientID string) bool {
-	var metadata messageMetadata
-	return len(stored.Metadata) > 0 && json.Unmarshal(stored.Metadata, &metadata) == nil && metadata.ClientID == clientID
+// decodeMetadata returns the zero value for metadata of another form.
+func decodeMetadata(stored *api.Event) messageMetadata {
+	if len(stored.Metadata) > 0 {
+		if decoded := new(messageMetadata); json.Unmarshal(stored.Metadata, decoded) == nil {
+			return *decoded
+		}
+	}
+	return messageMetadata{}
 }
 
-// buildDeadLetters returns one event, or several for a long payload.
-func buildDeadLetters(publish *packet.Publish, refusal error, user, clientID string) (events []api.NewEvent) {
-	metadata := deadLetterMetadata{
-		Topic: fmt.Sprintf("%.1024s", publish.Topic), Error: refusal.Error(), User: user, messageMetadata: newMessageMetadata(publish, clientID),
+// isPublishedBy requires that the event is of the realm of publisher. A node of format version 3 has stored no User.
+func (m *messageMetadata) isPublishedBy(publisher *session) bool {
+	return m.ClientID == publisher.clientID && (m.User == "" || m.User == publisher.user)
+}
+
+// computeRemainingExpiry returns nil for a message that never expires, and 0 seconds for one that has expired.
+func (m *messageMetadata) computeRemainingExpiry(stored *api.Event) (seconds *uint32) {
+	if m.ExpirySeconds == nil {
+		return nil
 	}
-	parts := [][]byte{publish.Payload}
-	if len(publish.Payload) > deadLetterPartBytes {
-		parts = slices.Collect(slices.Chunk(publish.Payload, deadLetterPartBytes))
-		metadata.PartCount = len(parts)
+	elapsedSeconds := max(0, int64(time.Since(stored.Time)/time.Second))
+	return new(uint32(max(0, int64(*m.ExpirySeconds)-elapsedSeconds)))
+}
+
+// buildProperties returns the properties with which stored is delivered.
+func (m *messageMetadata) buildProperties(stored *api.Event) packet.Properties {
+	fields := [][2]string{{idProperty, stored.ID}, {typeProperty, stored.Type}, {versionProperty, strconv.FormatInt(int64(stored.Version), 10)}}
+	return packet.Properties{
+		User: append(fields, m.UserProperties...), ContentType: m.ContentType, ResponseTopic: m.ResponseTopic, CorrelationData: m.CorrelationData,
+		IsPayloadUTF8: m.IsPayloadUTF8 && utf8.Valid(stored.Data), MessageExpiry: m.computeRemainingExpiry(stored),
 	}
-	for index, part := range parts {
-		metadata.Part = min(index+1, metadata.PartCount)
-		events = append(events, api.NewEvent{ID: api.NewID(), Type: deadLetterType, Data: part, Metadata: encodeJSON(metadata)})
-	}
-	return events
 }

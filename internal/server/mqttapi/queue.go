@@ -23,7 +23,9 @@ type request struct {
 	// publish has only the PacketID for a PUBREL.
 	publish   packet.Publish
 	subscribe packet.Subscribe
-	isWill    bool
+	// part is set if publish has one part of a message that exceeds maxPacketBytes.
+	part   payloadPart
+	isWill bool
 
 	// byteCount is the length of the packet. Only a long one has a reservation.
 	byteCount   int
@@ -35,6 +37,8 @@ type request struct {
 	stream  string
 	event   api.NewEvent
 	refusal *packet.Error
+	// omitsDeadLetter is true once the dead letter of a refusable message has been refused.
+	omitsDeadLetter bool
 }
 
 func (r *request) countBytes() int { return 2*r.byteCount + requestOverheadBytes }

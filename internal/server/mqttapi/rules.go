@@ -16,7 +16,8 @@ import (
 // The names of the adapter's streams within a realm.
 const (
 	deadLetterName    = "mqtt/dead-letter"
-	sessionNamePrefix = "mqtt/session/"
+	sessionNamePrefix = api.MQTTSessionPrefix
+	skippedName       = sessionNamePrefix + "skipped"
 	// brokerNamePrefix precedes the $SYS topics, in which a bridge reports its state. No stream name starts with $.
 	brokerNamePrefix = "mqtt/"
 )

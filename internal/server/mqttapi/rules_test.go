@@ -73,7 +73,8 @@ func FuzzMapMessage(f *testing.F) {
 			require.NoError(t, api.ValidateStream(stream))
 			return
 		}
-		letters := buildDeadLetters(publish, refusal, "user", "device")
+		c := &connection{session: &session{user: "user", clientID: "device"}}
+		letters := c.buildDeadLetters(&request{publish: *publish, refusal: refusal})
 		require.NoError(t, api.ValidateAppend([]api.StreamAppend{{Stream: "site/" + deadLetterName, Events: letters}}))
 	})
 }

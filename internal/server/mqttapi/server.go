@@ -3,7 +3,7 @@
 // A connection has one append in progress, with all messages that arrived during the previous one. It repeats that
 // append with the same IDs until its outcome is known, and acknowledges afterwards. So each topic keeps its order,
 // and no message is acknowledged that is neither in its stream nor a dead letter, unless the acknowledgement refuses it.
-// Nodes share nothing but the log, which has the state of each persistent session.
+// Nodes share nothing but the log, which names the latest connection of each session, and has the state of a persistent one.
 package mqttapi
 
 import (
@@ -13,6 +13,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"maps"
 	"net"
 	"slices"
 	"sync"
@@ -36,8 +37,6 @@ const (
 	maxConnectBytes  = 16 << 10
 	maxClientIDBytes = 255
 	connectTimeout   = 30 * time.Second
-	// takeoverDelay is how long a replaced connection may read what its client had sent before it reconnected.
-	takeoverDelay = 250 * time.Millisecond
 	// acceptRetryDelay follows a failed accept, as when the process has no free descriptor.
 	acceptRetryDelay = 100 * time.Millisecond
 )
@@ -53,21 +52,27 @@ type Config struct {
 
 type server struct {
 	Config
+	lifetime context.Context
 	warnings *rate.Limiter
 
 	mutex sync.Mutex
 	// connections has the latest connection of each session stream.
 	connections map[string]*connection
+	// endedSessions has the session streams whose record may have the will of an ended connection.
+	endedSessions map[string]struct{}
 }
 
 // Serve accepts clients until ctx is done, and returns when their connections have ended.
 func Serve(ctx context.Context, listener net.Listener, config Config) error {
-	s := &server{Config: config, warnings: rate.NewLimiter(1, 10), connections: map[string]*connection{}}
 	ctx, cancel := context.WithCancel(ctx)
+	s := &server{Config: config, lifetime: ctx, warnings: rate.NewLimiter(1, 10), connections: map[string]*connection{}, endedSessions: map[string]struct{}{}}
 	var handlers sync.WaitGroup
 	defer handlers.Wait()
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	handlers.Go(func() { s.watchTakeovers(ctx) })
+	handlers.Go(func() { s.watchDeletions(ctx) })
+	handlers.Go(func() { s.collectWills(ctx) })
 	for {
 		conn, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -109,6 +114,7 @@ func (s *server) acceptClient(ctx context.Context, c *connection) error {
 	if err != nil {
 		return err
 	}
+	connectTime := c.measureConnectTime()
 	ctx, release, err := access.AuthenticateLogin(ctx, s.Authority, c.conn, connect.User, connect.Password)
 	if err != nil {
 		return convertError(err)
@@ -117,15 +123,25 @@ func (s *server) acceptClient(ctx context.Context, c *connection) error {
 	// This context also ends when the credentials are revoked.
 	stopClosing()
 	context.AfterFunc(ctx, c.closeSocket)
-	if err := s.checkConnect(ctx, &connect); err != nil {
+	status, err := s.checkConnect(ctx, &connect)
+	if err != nil {
 		return err
 	}
-	acceptance := c.configure(ctx, &connect)
+	acceptance := c.configure(ctx, &connect, connectTime)
+	// A node of an earlier version can replace a clean session without a record.
+	if status.FormatVersion >= int(format.V4) {
+		c.session.will = s.newRecordedWill(ctx, status.Node, connect.Will)
+	}
+	if c.isAbandoned() {
+		return errAbandoned
+	}
 	c.cleanups = append(c.cleanups, s.registerConnection(c))
-	acceptance.IsSessionPresent, err = c.session.open(c.appendContext, &connect)
+	acceptance.IsSessionPresent, err = c.session.open(c.appendContext, &connect, c.checkTakeover)
 	if err != nil {
 		return packet.Errorf(packet.ServerUnavailable, "cannot open the session: %v", err)
 	}
+	c.openedVersion.Store(new(c.session.version))
+	c.subscriptions.resume(c.session.resumed, c.session.isPersistent)
 	acceptance.IsPersistent = c.session.isPersistent
 	c.writePackets(c.encoder.AppendAcceptance(nil, acceptance))
 	return nil
@@ -146,42 +162,21 @@ func readConnect(input *bufio.Reader) (packet.Connect, error) {
 	return packet.DecodeConnect(body)
 }
 
-func (s *server) checkConnect(ctx context.Context, connect *packet.Connect) error {
+func (s *server) checkConnect(ctx context.Context, connect *packet.Connect) (status api.Status, _ error) {
 	if len(connect.ClientID) > maxClientIDBytes || connect.ClientID == "" && !connect.CleanStart && connect.Version == packet.V311 {
-		return packet.Errorf(packet.InvalidClientID, "the client identifier has %d bytes; the limit is %d, and a persistent session needs one", len(connect.ClientID), maxClientIDBytes)
+		return status, packet.Errorf(packet.InvalidClientID, "the client identifier has %d bytes; the limit is %d, and a persistent session needs one", len(connect.ClientID), maxClientIDBytes)
 	}
 	if principal := auth.PrincipalFrom(ctx); s.Authority.RequiresCredentials() && len(principal.Grants) == 0 {
-		return packet.Errorf(packet.NotAuthorized, "user %q has no grant", principal.Name)
+		return status, packet.Errorf(packet.NotAuthorized, "user %q has no grant", principal.Name)
 	}
 	status, err := s.Backend.BriefStatus(ctx)
 	switch {
 	case err != nil || !status.Ready:
-		return packet.Errorf(packet.ServerUnavailable, "this node of realm %q is not ready; connect to another", s.Realm)
+		return status, packet.Errorf(packet.ServerUnavailable, "this node of realm %q is not ready; connect to another", s.Realm)
 	case status.FormatVersion < int(format.V3):
-		return packet.Errorf(packet.ServerUnavailable, "MQTT needs format version %d, but realm %q has version %d; upgrade every node", format.V3, s.Realm, status.FormatVersion)
+		return status, packet.Errorf(packet.ServerUnavailable, "MQTT needs format version %d, but realm %q has version %d; upgrade every node", format.V3, s.Realm, status.FormatVersion)
 	}
-	return nil
-}
-
-// registerConnection ends this node's earlier connection with the session of c, and waits until that has stored what it had received.
-func (s *server) registerConnection(c *connection) (unregister func()) {
-	s.mutex.Lock()
-	previous := s.connections[c.session.stream]
-	s.connections[c.session.stream] = c
-	s.mutex.Unlock()
-	if previous != nil {
-		timer := time.AfterFunc(takeoverDelay, func() { previous.disconnect(errTakenOver) })
-		<-previous.ended
-		timer.Stop()
-	}
-	return func() {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		if s.connections[c.session.stream] == c {
-			delete(s.connections, c.session.stream)
-		}
-		close(c.ended)
-	}
+	return status, nil
 }
 
 // grantAdapterStreams returns a context whose user can also write the dead letters, and read and write sessionStream.
@@ -194,6 +189,25 @@ func (s *server) grantAdapterStreams(ctx context.Context, sessionStream string) 
 		grants = append(grants, auth.Grant{Role: auth.RoleAppend, Prefix: s.Realm + "/" + deadLetterName})
 	}
 	return auth.WithPrincipal(ctx, &auth.Principal{Name: principal.Name, Grants: slices.Concat(principal.Grants, grants)})
+}
+
+// grantSessionStreams returns a context for the server's own reads and appends of the session streams.
+func (s *server) grantSessionStreams(ctx context.Context) context.Context {
+	prefix := s.Realm + "/" + sessionNamePrefix
+	return auth.WithPrincipal(ctx, &auth.Principal{Name: "$mqtt", Grants: []auth.Grant{{Role: auth.RoleRead, Prefix: prefix}, {Role: auth.RoleAppend, Prefix: prefix}}})
+}
+
+// findConnection returns nil if this node has no connection with the session of stream.
+func (s *server) findConnection(stream string) *connection {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.connections[stream]
+}
+
+func (s *server) listConnections() []*connection {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Collect(maps.Values(s.connections))
 }
 
 var reasonsByCode = map[api.Code]packet.Reason{

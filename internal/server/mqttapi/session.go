@@ -5,10 +5,12 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/bincodec"
@@ -41,16 +43,21 @@ const pendingItemBytes = 6
 
 // sessionRecord is the data of an event of a session stream. It replaces all earlier ones.
 type sessionRecord struct {
-	User          string              `json:"user"`
-	ClientID      string              `json:"client_id"`
-	Pending       []byte              `json:"pending,omitempty"`
-	Subscriptions []subscriptionState `json:"subscriptions,omitempty"`
+	User     string `json:"user"`
+	ClientID string `json:"client_id"`
+	// ConnectionID names the connection that has written the record. ConnectTime is when its CONNECT reached its node.
+	ConnectionID string    `json:"connection_id,omitempty"`
+	ConnectTime  time.Time `json:"connect_time,omitzero"`
+	Pending      []byte    `json:"pending,omitempty"`
+	// Will is set while the connection has one, from format version 4 on.
+	Will *recordedWill `json:"will,omitempty"`
+	deliveryState
 }
 
-// session is the state of a client. If it is persistent, the last event of stream has that state.
+// session is the state of a client. If it is persistent, the last event of stream has that state, and retention keeps that event.
 //
-//  1. A connection appends a record before its CONNACK, and every later record expects the version of its previous one.
-//     So only the latest connection, on any node, changes the session.
+//  1. A connection appends a record before its CONNACK, also for a clean session, and each of its later appends expects the version
+//     of its last record. So only the latest connection, on any node, stores a message or a will, or changes the session.
 //  2. The event of a QoS 2 message and the record that lists it as pending are one append. So a resent message is
 //     stored if and only if it is not pending. The record without it is committed before the PUBCOMP.
 type session struct {
@@ -59,82 +66,88 @@ type session struct {
 	isPersistent           bool
 	version                api.Version
 	pending                pendingMessages
-	// savedSubscriptions are those that open has found.
-	savedSubscriptions []subscriptionState
+	connectionID           string
+	connectTime            time.Time
+	// will is that of the last record.
+	will *recordedWill
+	// resumed is what open has found.
+	resumed deliveryState
 }
 
 // newSession names the stream by a hash, because a user name and a client ID can together exceed a stream name.
-func newSession(store api.Store, realm, user, clientID string) *session {
+func newSession(store api.Store, realm, user, clientID string, connectTime time.Time) *session {
 	hash := sha256.Sum256([]byte(user + "\x00" + clientID))
-	return &session{store: store, stream: fmt.Sprintf("%s/%s%x", realm, sessionNamePrefix, hash[:16]), user: user, clientID: clientID}
+	return &session{
+		store: store, stream: fmt.Sprintf("%s/%s%x", realm, sessionNamePrefix, hash[:16]), user: user, clientID: clientID,
+		version: api.NoStream, connectionID: api.NewID(), connectTime: connectTime,
+	}
 }
 
-// open resumes, replaces or ends the stored session, as connect asks.
-func (s *session) open(ctx context.Context, connect *packet.Connect) (isPresent bool, _ error) {
-	wantsPersistence := connect.Properties.SessionExpiry > 0 || connect.Version == packet.V311 && !connect.CleanStart
-	if connect.ClientID == "" && !wantsPersistence {
+// open resumes, replaces or ends the stored session, as connect asks, unless checkTakeover returns an error for the last record.
+func (s *session) open(ctx context.Context, connect *packet.Connect, checkTakeover func(last *sessionRecord) error) (isPresent bool, _ error) {
+	expiry := connect.Properties.SessionExpiry
+	wantsPersistence := expiry != nil && *expiry > 0 || connect.Version == packet.V311 && !connect.CleanStart
+	if connect.ClientID == "" && !wantsPersistence && s.will == nil {
+		// No earlier connection has the assigned client ID.
 		return false, nil
 	}
 	for {
-		stored, err := s.readRecord(ctx)
+		last, isSaved, err := s.readRecord(ctx, connect.CleanStart)
+		if err == nil {
+			err = checkTakeover(&last)
+		}
 		if err != nil {
 			return false, err
 		}
-		isPresent = stored != nil && !connect.CleanStart
+		isPresent = isSaved && !connect.CleanStart
 		s.isPersistent = wantsPersistence || isPresent
 		if !isPresent {
-			if !s.isPersistent && stored == nil && s.version != api.AnyVersion {
-				return false, nil
-			}
-			stored = &sessionRecord{}
+			last = sessionRecord{}
 		}
-		s.pending = decodePending(stored.Pending)
-		s.savedSubscriptions = stored.Subscriptions
+		s.pending = decodePending(last.Pending)
+		s.resumed = last.deliveryState
+		if s.isPersistent {
+			last.PacketSequenceLimit += packetIDLease
+		}
 		// The previous connection may have appended a record since the read.
-		if err := s.appendRecord(ctx, nil, s.pending, s.savedSubscriptions); api.CodeOf(err) != api.CodeWrongExpectedVersion {
+		if err := s.appendRecord(ctx, nil, s.pending, last.deliveryState, s.will); !errors.Is(err, errTakenOver) {
 			return isPresent, err
 		}
 	}
 }
 
-// readRecord sets version, and returns nil if there is no session. One whose record retention has deleted has
-// expired, if the uplink does not supply it; version is then api.AnyVersion.
-func (s *session) readRecord(ctx context.Context) (record *sessionRecord, _ error) {
+// readRecord sets version. The result isSaved is true if record is that of a persistent session.
+//
+// Only a node of format version 3 can have deleted the last record. If no retry can supply it, or
+// with isCleanStart, the session is replaced. Its version is then api.AnyVersion.
+func (s *session) readRecord(ctx context.Context, isCleanStart bool) (record sessionRecord, isSaved bool, _ error) {
 	err := retryDuringOutage(ctx, func(ctx context.Context) error {
 		page, err := s.store.ReadStream(ctx, api.ReadStreamRequest{Stream: s.stream, Backward: true, Limit: 1})
 		switch {
 		case api.CodeOf(err) == api.CodeNotFound:
 			s.version = api.NoStream
-		case event.IsDeleted(err) || event.IsLost(err) || err == nil && len(page.Events) == 0:
+		case event.IsDeleted(err) && (isCleanStart || !api.IsTransient(err)) || event.IsLost(err):
 			s.version = api.AnyVersion
 		case err != nil:
 			return err
+		case len(page.Events) == 0:
+			return api.Errorf(api.CodeUnavailable, "the last event of stream %q is not readable now", s.stream)
 		default:
 			last := &page.Events[0]
 			s.version = last.Version
-			if decoded := new(sessionRecord); last.Type == sessionSavedType && json.Unmarshal(last.Data, decoded) == nil {
-				record = decoded
-			}
+			isSaved = json.Unmarshal(last.Data, &record) == nil && last.Type == sessionSavedType
 		}
 		return nil
 	})
-	return record, err
-}
-
-// save commits a change of the subscriptions.
-func (s *session) save(ctx context.Context, subscriptions []subscriptionState) error {
-	return s.commit(ctx, nil, s.pending, subscriptions)
+	return record, isSaved, err
 }
 
 // commit appends messages, and atomically replaces the state of the session.
-func (s *session) commit(ctx context.Context, messages []api.StreamAppend, pending pendingMessages, subscriptions []subscriptionState) (err error) {
-	if s.isPersistent {
-		err = s.appendRecord(ctx, messages, pending, subscriptions)
+func (s *session) commit(ctx context.Context, messages []api.StreamAppend, pending pendingMessages, deliveries deliveryState, will *recordedWill) (err error) {
+	if s.isPersistent || will != s.will {
+		err = s.appendRecord(ctx, messages, pending, deliveries, will)
 	} else {
-		_, err = appendWithRetries(ctx, s.store, messages)
-	}
-	if api.CodeOf(err) == api.CodeWrongExpectedVersion {
-		return errTakenOver
+		err = s.appendMessages(ctx, messages)
 	}
 	if err == nil {
 		s.pending = pending
@@ -142,16 +155,49 @@ func (s *session) commit(ctx context.Context, messages []api.StreamAppend, pendi
 	return err
 }
 
-func (s *session) appendRecord(ctx context.Context, messages []api.StreamAppend, pending pendingMessages, subscriptions []subscriptionState) error {
-	record := sessionRecord{User: s.user, ClientID: s.clientID, Pending: encodePending(pending), Subscriptions: subscriptions}
+// end discards a persistent session.
+func (s *session) end(ctx context.Context) error {
+	if !s.isPersistent {
+		return nil
+	}
+	s.isPersistent = false
+	return s.appendRecord(ctx, nil, nil, deliveryState{}, nil)
+}
+
+func (s *session) appendMessages(ctx context.Context, messages []api.StreamAppend) error {
+	if len(messages) == 0 {
+		return nil
+	}
+	return s.appendFenced(ctx, messages)
+}
+
+func (s *session) appendRecord(ctx context.Context, messages []api.StreamAppend, pending pendingMessages, deliveries deliveryState, will *recordedWill) error {
+	record := sessionRecord{
+		User: s.user, ClientID: s.clientID, ConnectionID: s.connectionID, ConnectTime: s.connectTime, Will: will,
+	}
+	if s.isPersistent {
+		record.Pending, record.deliveryState = encodePending(pending), deliveries
+	}
 	saved := api.NewEvent{ID: api.NewID(), Type: sessionSavedType, Data: encodeJSON(record)}
 	if !s.isPersistent {
 		saved.Type = sessionEndedType
 	}
-	// A restore needs empty nodes, so no connection holds a version across one.
-	part := api.StreamAppend{Stream: s.stream, ExpectedVersion: s.version, ExpectedHistory: api.CurrentHistory, Events: []api.NewEvent{saved}}
-	results, err := appendWithRetries(ctx, s.store, append(messages, part))
+	err := s.appendFenced(ctx, messages, saved)
 	if err == nil {
+		s.will = will
+	}
+	return err
+}
+
+// appendFenced is the only append of a connection. It returns errTakenOver, and stores nothing, if another connection has appended a record.
+func (s *session) appendFenced(ctx context.Context, messages []api.StreamAppend, records ...api.NewEvent) error {
+	// A restore needs empty nodes, so no connection holds a version across one.
+	part := api.StreamAppend{Stream: s.stream, ExpectedVersion: s.version, ExpectedHistory: api.CurrentHistory, Events: records}
+	results, err := appendWithRetries(ctx, s.store, append(messages, part))
+	if api.CodeOf(err) == api.CodeWrongExpectedVersion {
+		return errTakenOver
+	}
+	if err == nil && len(records) > 0 {
 		s.version = results[len(messages)].LastVersion
 	}
 	return err

@@ -2,7 +2,6 @@ package mqttapi
 
 import (
 	"context"
-	"strconv"
 	"strings"
 	"time"
 
@@ -67,20 +66,25 @@ func (s selection) readHead(ctx context.Context, store api.Store) (api.EventPage
 	request.Filter.Until = time.Unix(-1, 0)
 	for {
 		page, err := store.ReadEvents(ctx, request)
-		if err != nil || !request.Advance(page) {
+		if err != nil {
 			return page, err
+		}
+		if !request.Advance(page) {
+			// Only a replay that starts at a cursor has that position in its token. Any other restarts at position 1 once a restore has invalidated its cursor.
+			request.After, request.History, request.Token = page.Cursor, page.History, ""
+			return store.ReadEvents(ctx, request)
 		}
 	}
 }
 
-// deliverUntilStopped sends the events of delivered. A subscription never keeps its client from publishing:
+// deliverUntilStopped sends the events of delivered that follow token. A subscription never keeps its client from publishing:
 // the connection ends only if this node cannot read, and another node may.
-func (c *connection) deliverUntilStopped(ctx context.Context, delivered *subscription, start subscriptionState) {
+func (c *connection) deliverUntilStopped(ctx context.Context, delivered *subscription, token api.Token) {
 	request := delivered.buildRequest()
 	request.Wait = true
-	request.Token = start.Token
+	request.Token = token
 	for {
-		err := c.deliverPages(ctx, delivered, &request, &start.Acknowledged)
+		err := c.deliverPages(ctx, delivered, &request)
 		if ctx.Err() != nil {
 			return
 		}
@@ -88,85 +92,83 @@ func (c *connection) deliverUntilStopped(ctx context.Context, delivered *subscri
 			c.disconnect(convertError(err))
 			return
 		}
-		c.server.logWarning("an MQTT subscription cannot continue at its position", "client_id", c.session.clientID, "filter", start.Filter, "error", err)
+		c.server.logWarning("an MQTT subscription cannot continue at its position", "client_id", c.session.clientID, "filter", delivered.filter, "error", err)
 		if notify.Sleep(ctx, resumeDelay) != nil {
 			return
 		}
-		if cursor, found := c.findResumeCursor(ctx, delivered.realm, request.After, err); found {
+		if cursor, skipped := c.findResumeCursor(ctx, &request, err); skipped != nil && c.recordSkip(ctx, delivered, *skipped) == nil {
 			request.Advance(api.EventPage{Cursor: cursor, History: api.CurrentHistory})
-			start.Acknowledged = eventMark{}
+			c.subscriptions.clearMarks(delivered)
 		}
 	}
 }
 
-// findResumeCursor returns where a replay of realm continues that has failed with cause at the cursor after.
-// It skips no event that is readable.
-func (c *connection) findResumeCursor(ctx context.Context, realm string, after api.Cursor, cause error) (_ api.Cursor, found bool) {
-	switch details := api.AsError(cause, api.CodeInternal); {
-	case details.Lost != nil:
-		// The new history has its own events at the lost positions.
-		return api.Cursor(max(details.Lost.First, 1) - 1), true
-	case details.Gap != nil && details.Gap.ResumeAfter > after:
-		return details.Gap.ResumeAfter, true
-	case event.IsDeleted(cause) || event.IsLost(cause):
-		status, _ := c.server.Backend.BriefStatus(ctx) // After an error the next attempt fails again.
-		for _, log := range status.Storage.Logs {
-			if log.Name == realm && api.Cursor(log.FirstLocalPosition) > after+1 {
-				return api.Cursor(log.FirstLocalPosition - 1), true
-			}
-		}
-	}
-	return 0, false
-}
-
-// deliverPages advances request. It omits the events that acknowledged covers, and clears that once a page has passed it.
-func (c *connection) deliverPages(ctx context.Context, delivered *subscription, request *api.ReadEventsRequest, acknowledged *eventMark) error {
+// deliverPages advances request.
+func (c *connection) deliverPages(ctx context.Context, delivered *subscription, request *api.ReadEventsRequest) error {
 	ctx, endCall := budget.StartCall(ctx, c.conn.LocalAddr())
 	defer endCall()
 	for page, err := range service.ReplayPages(ctx, c.server.Backend, *request) {
+		var packets []byte
+		for index := 0; err == nil && index < len(page.Events); index++ {
+			packets, err = c.appendDelivery(ctx, packets, delivered, &page.Events[index])
+		}
+		if err == nil {
+			c.subscriptions.passPage(delivered, &page)
+			request.Advance(page)
+		}
+		c.writePackets(packets)
 		if err != nil {
 			return err
 		}
-		var packets []byte
-		for index := range page.Events {
-			if stored := &page.Events[index]; !acknowledged.covers(stored) {
-				if packets, err = c.appendDelivery(ctx, packets, delivered, stored); err != nil {
-					return err
-				}
-			}
-		}
-		if page.Cursor >= acknowledged.Cursor {
-			*acknowledged = eventMark{}
-		}
-		c.subscriptions.addPageEnd(delivered, page.Token, *acknowledged)
-		c.writePackets(packets)
-		request.Advance(page)
 	}
 	return ctx.Err()
 }
 
-// appendDelivery writes packets before it waits for an acknowledgement, and when they are long.
+// appendDelivery writes packets before it waits, and when they are long.
 func (c *connection) appendDelivery(ctx context.Context, packets []byte, delivered *subscription, stored *api.Event) ([]byte, error) {
 	publish := packet.Publish{Topic: delivered.findTopic(stored.Stream), QoS: delivered.qos, Payload: stored.Data}
-	if publish.Topic == "" || delivered.noLocal && isPublishedBy(stored, c.session.clientID) {
+	if publish.Topic == "" || c.subscriptions.isDelivered(delivered, stored) {
 		return packets, nil
 	}
-	publish.Properties.User = [][2]string{{idProperty, stored.ID}, {typeProperty, stored.Type}, {versionProperty, strconv.FormatInt(int64(stored.Version), 10)}}
-	if c.encoder.MaxPacketBytes > 0 && !c.encoder.Fits(len(c.encoder.AppendPublish(nil, &publish))) {
-		c.server.logWarning("an event exceeds the maximum packet size of an MQTT client", "client_id", c.session.clientID, "stream", stored.Stream, "version", stored.Version)
+	metadata := decodeMetadata(stored)
+	if delivered.noLocal && delivered.realm == c.server.Realm && metadata.isPublishedBy(c.session) {
 		return packets, nil
 	}
-	if len(packets) > transferChunkBytes {
+	if c.encoder.Version == packet.V5 {
+		publish.Properties = metadata.buildProperties(stored)
+	}
+	if reason := c.explainUndeliverable(delivered, &publish); reason != "" {
+		return packets, c.recordSkip(ctx, delivered, skippedRange{Realm: delivered.realm, First: stored.Position, Last: stored.Position, Reason: reason})
+	}
+	window := c.subscriptions.window
+	isWindowFull := publish.QoS > 0 && !window.TryAcquire(1)
+	if isWindowFull || len(packets) > transferChunkBytes {
 		c.writePackets(packets)
 		packets = packets[:0]
 	}
-	if window := c.subscriptions.window; publish.QoS > 0 && !window.TryAcquire(1) {
-		c.writePackets(packets)
-		packets = packets[:0]
+	if isWindowFull {
 		if err := window.Acquire(ctx, 1); err != nil {
 			return nil, err
 		}
 	}
-	publish.PacketID = c.subscriptions.addDelivery(delivered, eventMark{Cursor: stored.Cursor, History: stored.History})
+	// The message may have expired during the wait.
+	if publish.Properties.MessageExpiry = metadata.computeRemainingExpiry(stored); publish.Properties.MessageExpiry != nil && *publish.Properties.MessageExpiry == 0 {
+		window.Release(int64(publish.QoS))
+		return packets, nil
+	}
+	if err := c.subscriptions.addDelivery(ctx, delivered, stored, &publish); err != nil {
+		return packets, err
+	}
 	return c.encoder.AppendPublish(packets, &publish), nil
+}
+
+// explainUndeliverable returns why publish would make the client close each of its connections, or "".
+func (c *connection) explainUndeliverable(delivered *subscription, publish *packet.Publish) string {
+	switch {
+	case !packet.IsPortableString(publish.Topic) && packet.IsPortableString(delivered.filter):
+		return "the topic has a Unicode noncharacter"
+	case c.encoder.MaxPacketBytes > 0 && !c.encoder.Fits(len(c.encoder.AppendPublish(nil, publish))):
+		return "the message exceeds the maximum packet size of the client"
+	}
+	return ""
 }

@@ -3,6 +3,7 @@ package mqttapi
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/server/mqttapi/packet"
 )
 
@@ -17,70 +19,62 @@ const (
 	maxSubscriptions = 64
 	// maxUnacknowledged bounds the QoS 1 messages on their way to one client.
 	maxUnacknowledged = 64
+	// packetIDLease is the count of packet IDs that a record reserves. A save starts when half of them are used.
+	packetIDLease = 1024
 	// progressSaveDelay is how long acknowledged deliveries may be missing from the session's record.
 	progressSaveDelay = time.Second
 )
 
-// subscriptionState is what a persistent session keeps of a subscription.
-type subscriptionState struct {
-	Filter  string `json:"filter"`
-	QoS     byte   `json:"qos"`
-	NoLocal bool   `json:"no_local,omitempty"`
-	// Token resumes the replay. Those of its events that Acknowledged covers are delivered too.
-	Token        api.Token `json:"token"`
-	Acknowledged eventMark `json:"acknowledged,omitzero"`
+// deliveryState is what a persistent session keeps of the messages to its client.
+type deliveryState struct {
+	Subscriptions []subscriptionState `json:"subscriptions,omitempty"`
+	// PacketSequenceLimit exceeds the sequence number of every packet ID that a connection has sent. The next connection continues
+	// there, so that a PUBACK for a message of an earlier connection does not acknowledge another message.
+	PacketSequenceLimit uint64 `json:"packet_sequence_limit,omitempty"`
 }
 
-// eventMark identifies an event of a replay. Its cursor alone does not, because a restore uses cursors again.
-type eventMark struct {
-	Cursor  api.Cursor    `json:"cursor"`
-	History api.HistoryID `json:"history"`
-}
-
-// covers reports whether stored is known to be the marked event or to precede it.
-func (m eventMark) covers(stored *api.Event) bool {
-	return stored.History == m.History && stored.Cursor <= m.Cursor
-}
-
-// subscription is a running replay.
+// subscription is a replay for one topic filter.
 type subscription struct {
 	selection
 	filter  string
 	qos     byte
 	noLocal bool
-	// stop returns once the goroutine has ended.
+	// stop returns once the goroutine has ended. It is nil until that has started.
 	stop func()
-
-	// The mutex of subscriptionSet guards these. The field state moves past an item of outstanding only after all earlier ones.
-	state       subscriptionState
-	outstanding []*delivery
-}
-
-// delivery is an event that was sent or, with a token, the end of a page.
-type delivery struct {
-	subscription   *subscription
-	mark           eventMark
-	token          api.Token
-	isAcknowledged bool
+	// The mutex of subscriptionSet guards progress.
+	progress subscriptionProgress
 }
 
 // subscriptionSet has the subscriptions of a connection, and tracks what its client has acknowledged.
 type subscriptionSet struct {
 	connection *connection
 	window     *semaphore.Weighted
-	// running belongs to the committer.
-	running []*subscription
+	// subscriptions has all those of the session, even if they could not be started. It belongs to the committer.
+	subscriptions []*subscription
 
 	mutex          sync.Mutex
-	unacknowledged map[uint16]*delivery
-	lastPacketID   uint16
+	isPersistent   bool
+	unacknowledged map[uint16]*subscription
+	// nextSequence gives the next packet ID. In a persistent session, a packet is sent only once the committed sequenceLimit exceeds its number.
+	nextSequence, sequenceLimit uint64
+	sequenceLimitChanged        notify.Broadcaster
 	// hasAdvanced is true if a state has changed since the last save. A save is planned only for a delivered event.
 	hasAdvanced, isSavePlanned, isSaveDue bool
 }
 
 func newSubscriptionSet(c *connection, receiveMaximum uint16) *subscriptionSet {
 	windowSize := min(cmp.Or(receiveMaximum, maxUnacknowledged), maxUnacknowledged)
-	return &subscriptionSet{connection: c, window: semaphore.NewWeighted(int64(windowSize)), unacknowledged: map[uint16]*delivery{}}
+	return &subscriptionSet{connection: c, window: semaphore.NewWeighted(int64(windowSize)), unacknowledged: map[uint16]*subscription{}}
+}
+
+// resume takes over the state that session.open has found, whose limit that has raised by packetIDLease.
+func (s *subscriptionSet) resume(resumed deliveryState, isPersistent bool) {
+	s.addMissing(resumed.Subscriptions)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isPersistent = isPersistent
+	s.nextSequence = resumed.PacketSequenceLimit
+	s.sequenceLimit = s.nextSequence + packetIDLease
 }
 
 // changeSubscriptions answers a SUBSCRIBE or an UNSUBSCRIBE once the session has the change.
@@ -98,8 +92,8 @@ func (c *connection) changeSubscriptions(change *request) error {
 			return err
 		}
 	}
-	if !slices.Equal(states, previous) {
-		if err := c.session.save(c.appendContext, states); err != nil {
+	if !slices.EqualFunc(states, previous, hasEqualOptions) {
+		if err := c.saveSession(states); err != nil {
 			return err
 		}
 	}
@@ -108,8 +102,13 @@ func (c *connection) changeSubscriptions(change *request) error {
 		index := findState(states, running.filter)
 		return index < 0 || states[index].QoS != running.qos || states[index].NoLocal != running.noLocal
 	})
+	c.subscriptions.addMissing(states)
 	c.writePackets(c.encoder.AppendSubscriptionResults(nil, answerType, change.subscribe.PacketID, reasons))
-	return c.subscriptions.startMissing(states)
+	return c.subscriptions.startMissing()
+}
+
+func hasEqualOptions(a, b subscriptionState) bool {
+	return a.Filter == b.Filter && a.QoS == b.QoS && a.NoLocal == b.NoLocal
 }
 
 func findState(states []subscriptionState, filter string) int {
@@ -156,13 +155,24 @@ func (c *connection) addState(states []subscriptionState, filter packet.Filter) 
 	return states, packet.Reason(states[index].QoS), nil
 }
 
-// startMissing starts each of states that is not running.
-func (s *subscriptionSet) startMissing(states []subscriptionState) error {
-	c := s.connection
-	running := s.listStates()
+// addMissing adds a subscription for each of states that has none.
+func (s *subscriptionSet) addMissing(states []subscriptionState) {
 	for _, state := range states {
-		selected, refusal := parseSelection(c.server.Realm, state.Filter)
-		if refusal != nil || findState(running, state.Filter) >= 0 || len(s.running) == maxSubscriptions {
+		selected, refusal := parseSelection(s.connection.server.Realm, state.Filter)
+		exists := slices.ContainsFunc(s.subscriptions, func(existing *subscription) bool { return existing.filter == state.Filter })
+		if refusal == nil && !exists && len(s.subscriptions) < maxSubscriptions {
+			s.subscriptions = append(s.subscriptions, &subscription{
+				selection: selected, filter: state.Filter, qos: min(state.QoS, 1), noLocal: state.NoLocal, progress: newSubscriptionProgress(&state),
+			})
+		}
+	}
+}
+
+// startMissing starts each subscription that is not running.
+func (s *subscriptionSet) startMissing() error {
+	c := s.connection
+	for _, started := range s.subscriptions {
+		if started.stop != nil {
 			continue
 		}
 		reservation, err := c.client.AdmitCall()
@@ -171,114 +181,131 @@ func (s *subscriptionSet) startMissing(states []subscriptionState) error {
 		}
 		ctx, cancel := context.WithCancel(c.userContext)
 		var goroutine sync.WaitGroup
-		started := &subscription{selection: selected, filter: state.Filter, qos: min(state.QoS, 1), noLocal: state.NoLocal, state: state}
 		started.stop = func() {
 			cancel()
 			goroutine.Wait()
 			reservation.Release()
 		}
-		s.running = append(s.running, started)
-		goroutine.Go(func() { c.deliverUntilStopped(ctx, started, state) })
+		goroutine.Go(func() { c.deliverUntilStopped(ctx, started, started.progress.token) })
 	}
 	return nil
 }
 
 func (s *subscriptionSet) stopWhere(isSelected func(*subscription) bool) {
-	for _, running := range s.running {
-		if isSelected(running) {
-			running.stop()
+	for _, stopped := range s.subscriptions {
+		if isSelected(stopped) && stopped.stop != nil {
+			stopped.stop()
 		}
 	}
-	s.running = slices.DeleteFunc(s.running, isSelected)
+	s.subscriptions = slices.DeleteFunc(s.subscriptions, isSelected)
 }
 
 func (s *subscriptionSet) listStates() (states []subscriptionState) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, running := range s.running {
-		states = append(states, running.state)
+	for _, listed := range s.subscriptions {
+		states = append(states, listed.progress.fillState(subscriptionState{Filter: listed.filter, QoS: listed.qos, NoLocal: listed.noLocal}))
 	}
 	return states
 }
 
 func (s *subscriptionSet) hasNoLocal() bool {
-	return slices.ContainsFunc(s.running, func(running *subscription) bool { return running.noLocal })
+	return slices.ContainsFunc(s.subscriptions, func(candidate *subscription) bool { return candidate.noLocal })
 }
 
-// addDelivery returns the packet ID. At QoS 1 the caller has acquired one of window.
-func (s *subscriptionSet) addDelivery(delivered *subscription, mark eventMark) (packetID uint16) {
+func (s *subscriptionSet) isDelivered(delivered *subscription, stored *api.Event) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	added := &delivery{subscription: delivered, mark: mark, isAcknowledged: delivered.qos == 0}
-	delivered.outstanding = append(delivered.outstanding, added)
-	if added.isAcknowledged {
-		s.advanceState(delivered)
-		return 0
-	}
-	for s.lastPacketID++; s.lastPacketID == 0 || s.unacknowledged[s.lastPacketID] != nil; {
-		s.lastPacketID++
-	}
-	s.unacknowledged[s.lastPacketID] = added
-	return s.lastPacketID
+	return delivered.progress.isDelivered(stored)
 }
 
-func (s *subscriptionSet) addPageEnd(delivered *subscription, token api.Token, acknowledged eventMark) {
+// addDelivery sets the packet ID of publish, and returns once that may be sent. At QoS 1 the caller has acquired one of window.
+func (s *subscriptionSet) addDelivery(ctx context.Context, delivered *subscription, stored *api.Event, publish *packet.Publish) error {
+	s.mutex.Lock()
+	originalID := delivered.progress.takeResend(stored)
+	if publish.QoS > 0 {
+		publish.PacketID = originalID
+		for publish.PacketID == 0 || s.unacknowledged[publish.PacketID] != nil {
+			publish.PacketID = uint16(s.nextSequence%math.MaxUint16) + 1
+			s.nextSequence++
+		}
+		publish.IsDuplicate = publish.PacketID == originalID
+		s.unacknowledged[publish.PacketID] = delivered
+	}
+	delivered.progress.addDelivery(stored, publish.PacketID)
+	s.planSave()
+	requiredLimit := s.nextSequence
+	needsLease := s.isPersistent && requiredLimit+packetIDLease/2 > s.sequenceLimit
+	s.mutex.Unlock()
+	if !needsLease {
+		return nil
+	}
+	s.requestSave()
+	return s.sequenceLimitChanged.WaitUntil(ctx, func() bool {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		return s.sequenceLimit >= requiredLimit
+	})
+}
+
+func (s *subscriptionSet) proposeSequenceLimit() uint64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if count := len(delivered.outstanding); count > 0 && delivered.outstanding[count-1].token != "" {
-		delivered.outstanding = delivered.outstanding[:count-1]
-	}
-	delivered.outstanding = append(delivered.outstanding, &delivery{mark: acknowledged, token: token, isAcknowledged: true})
-	s.advanceState(delivered)
+	return s.nextSequence + packetIDLease
+}
+
+func (s *subscriptionSet) setSequenceLimit(committed uint64) {
+	s.mutex.Lock()
+	s.sequenceLimit = committed
+	s.mutex.Unlock()
+	s.sequenceLimitChanged.Broadcast()
+}
+
+func (s *subscriptionSet) passPage(delivered *subscription, page *api.EventPage) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.hasAdvanced = s.hasAdvanced || delivered.progress.token != page.Token
+	delivered.progress.passPage(page)
+}
+
+func (s *subscriptionSet) clearMarks(delivered *subscription) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delivered.progress.clearMarks()
+	s.planSave()
 }
 
 // acknowledge ignores an unknown packetID, such as one of an earlier connection.
 func (s *subscriptionSet) acknowledge(packetID uint16) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if acknowledged := s.unacknowledged[packetID]; acknowledged != nil {
+	if delivered := s.unacknowledged[packetID]; delivered != nil {
 		delete(s.unacknowledged, packetID)
-		acknowledged.isAcknowledged = true
-		s.advanceState(acknowledged.subscription)
-	}
-}
-
-// advanceState requires the mutex. It returns the window only for a prefix of the deliveries, which bounds outstanding.
-func (s *subscriptionSet) advanceState(delivered *subscription) {
-	for ; len(delivered.outstanding) > 0 && delivered.outstanding[0].isAcknowledged; delivered.outstanding = delivered.outstanding[1:] {
-		first := delivered.outstanding[0]
-		delivered.state.Acknowledged = first.mark
-		if first.subscription == nil {
-			s.hasAdvanced = s.hasAdvanced || delivered.state.Token != first.token
-			delivered.state.Token = first.token
-			continue
-		}
-		s.hasAdvanced = true
+		delivered.progress.acknowledge(packetID)
+		s.window.Release(1)
 		s.planSave()
-		if delivered.qos > 0 {
-			s.window.Release(1)
-		}
 	}
 }
 
+// planSave notes a change of a state. It requires the mutex.
 func (s *subscriptionSet) planSave() {
-	if s.isSavePlanned || !s.connection.session.isPersistent {
+	s.hasAdvanced = true
+	if s.isSavePlanned || !s.isPersistent {
 		return
 	}
 	s.isSavePlanned = true
 	time.AfterFunc(progressSaveDelay, func() {
 		s.mutex.Lock()
 		s.isSavePlanned = false
-		s.isSaveDue = true
 		s.mutex.Unlock()
-		s.connection.queue.wake()
+		s.requestSave()
 	})
 }
 
-// requestFinalSave saves the progress without its delay.
-func (s *subscriptionSet) requestFinalSave() {
+// requestSave saves any unsaved progress without a delay.
+func (s *subscriptionSet) requestSave() {
 	s.mutex.Lock()
-	isDue := s.hasAdvanced
+	isDue := s.hasAdvanced && s.isPersistent
 	s.isSaveDue = isDue
 	s.mutex.Unlock()
 	if isDue {

@@ -167,7 +167,7 @@ type ownPolicy struct {
 func countKeptStoreEvents(stream string) api.Version {
 	switch realm, name := api.SplitStream(stream); {
 	case strings.HasPrefix(stream, realm+checkpointStreamSuffix), name == "$reserved", stream == api.AuditStream(realm):
-	case strings.HasPrefix(name, "$enrollment/"):
+	case strings.HasPrefix(name, "$enrollment/"), strings.HasPrefix(name, api.MQTTSessionPrefix):
 		return 1
 	case strings.HasPrefix(name, "$"):
 		return retention.KeepAll

@@ -143,18 +143,22 @@ func (d *decoder) readProperty(properties *Properties) {
 	case propertyCorrelationData:
 		properties.CorrelationData = d.readBinary()
 	case propertySessionExpiry:
-		properties.SessionExpiry = d.readNumber(4)
+		properties.SessionExpiry = new(d.readNumber(4))
+	case propertyMessageExpiry:
+		properties.MessageExpiry = new(d.readNumber(4))
+	case propertyPayloadFormat:
+		properties.IsPayloadUTF8 = d.readByte() == 1
 	case propertyReceiveMaximum:
 		properties.ReceiveMaximum = d.readUint16()
 	case propertyMaxPacketSize:
 		properties.MaxPacketBytes = d.readNumber(4)
 	case propertyRequestProblems:
 		properties.OmitsProblems = d.readByte() == 0
-	case propertyPayloadFormat, propertyRequestResponseInfo:
+	case propertyRequestResponseInfo:
 		d.readByte()
 	case propertyTopicAliasMaximum:
 		d.readUint16()
-	case propertyMessageExpiry, propertyWillDelay:
+	case propertyWillDelay:
 		d.readNumber(4)
 	case propertyReasonString:
 		d.readString()
@@ -202,7 +206,7 @@ func DecodeConnect(body []byte) (connect Connect, _ error) {
 	connect.Properties = d.readProperties()
 	connect.ClientID = d.readString()
 	if flags&connectWill != 0 {
-		connect.Will = &Publish{Properties: d.readProperties(), Topic: d.readString(), Payload: d.readBinary()}
+		connect.Will = &Publish{Properties: d.readProperties(), Topic: d.readString(), Payload: d.readBinary(), IsRetained: flags&connectWillRetain != 0}
 	}
 	if flags&connectUser != 0 {
 		connect.User = d.readString()
@@ -217,6 +221,7 @@ func DecodeConnect(body []byte) (connect Connect, _ error) {
 func DecodePublish(version Version, flags byte, body []byte) (publish Publish, _ error) {
 	d := decoder{data: body, version: version}
 	publish.QoS = flags >> 1 & 3
+	publish.IsRetained = flags&publishRetain != 0
 	if publish.QoS > 2 {
 		d.fail(MalformedPacket, "the QoS is 3")
 	}
@@ -230,14 +235,14 @@ func DecodePublish(version Version, flags byte, body []byte) (publish Publish, _
 }
 
 // readReason reads the optional end of an acknowledgement or a DISCONNECT.
-func (d *decoder) readReason() (reason Reason) {
+func (d *decoder) readReason() (reason Reason, properties Properties) {
 	if d.version == V5 && len(d.data) > 0 {
 		reason = Reason(d.readByte())
 	}
 	if len(d.data) > 0 {
-		d.readProperties()
+		properties = d.readProperties()
 	}
-	return reason
+	return reason, properties
 }
 
 // DecodeAcknowledgement decodes a PUBACK or a PUBREL.
@@ -248,11 +253,11 @@ func DecodeAcknowledgement(version Version, body []byte) (packetID uint16, _ err
 	return packetID, d.finish()
 }
 
-// DecodeDisconnect returns Success for MQTT 3.1.1.
-func DecodeDisconnect(version Version, body []byte) (Reason, error) {
+// DecodeDisconnect decodes a DISCONNECT.
+func DecodeDisconnect(version Version, body []byte) (Disconnect, error) {
 	d := decoder{data: body, version: version}
-	reason := d.readReason()
-	return reason, d.finish()
+	reason, properties := d.readReason()
+	return Disconnect{Reason: reason, EndsSession: properties.SessionExpiry != nil && *properties.SessionExpiry == 0}, d.finish()
 }
 
 // DecodeSubscribe decodes a packet of TypeSubscribe or TypeUnsubscribe.

@@ -2,6 +2,7 @@ package packet
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	reference "github.com/eclipse/paho.golang/packets"
@@ -53,7 +54,14 @@ func FuzzDecode(f *testing.F) {
 }
 
 func requireRoundTrip(t *testing.T, version Version, publish Publish) {
-	publish.Properties = Properties{User: publish.Properties.User}
+	publish.IsRetained = false
+	publish.Properties = Properties{
+		User:          slices.DeleteFunc(publish.Properties.User, func(pair [2]string) bool { return !IsPortableString(pair[0]) || !IsPortableString(pair[1]) }),
+		MessageExpiry: publish.Properties.MessageExpiry, IsPayloadUTF8: publish.Properties.IsPayloadUTF8,
+	}
+	if len(publish.Properties.User) == 0 {
+		publish.Properties.User = nil
+	}
 	reader := bytes.NewBuffer(Encoder{Version: version}.AppendPublish(nil, &publish))
 	header, err := ReadHeader(reader)
 	require.NoError(t, err)
@@ -74,7 +82,7 @@ func TestEveryTruncatedConnectIsRefused(t *testing.T) {
 	connect, err := DecodeConnect(body)
 	require.NoError(t, err)
 	require.Equal(t, Connect{
-		Version: V5, ClientID: "device", KeepAliveSeconds: 60, User: "user", Password: "secret", Properties: Properties{SessionExpiry: 9},
+		Version: V5, ClientID: "device", KeepAliveSeconds: 60, User: "user", Password: "secret", Properties: Properties{SessionExpiry: new(uint32(9))},
 		Will: &Publish{Topic: "state", Payload: []byte("offline")},
 	}, connect)
 	for length := range len(body) {

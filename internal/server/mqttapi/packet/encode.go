@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
 )
 
 // maxReasonRunes bounds a reason string.
@@ -124,7 +127,40 @@ func (e Encoder) AppendSubscriptionResults(buffer []byte, packetType Type, packe
 	return insertHeader(buffer, start, packetType, 0)
 }
 
-// AppendPublish appends a PUBLISH. Of the properties it encodes only User.
+// IsPortableString reports whether every client accepts text as a string. MQTT lets a
+// receiver close its connection at a control character or a noncharacter, as Mosquitto does.
+func IsPortableString(text string) bool {
+	return len(text) <= math.MaxUint16 && utf8.ValidString(text) && !strings.ContainsFunc(text, func(character rune) bool {
+		return unicode.IsControl(character) || character > unicode.MaxLatin1 && unicode.Is(unicode.Noncharacter_Code_Point, character)
+	})
+}
+
+// encodeMessageProperties omits each property that a client may refuse.
+func encodeMessageProperties(properties *Properties) (encoded []byte) {
+	for _, pair := range properties.User {
+		if IsPortableString(pair[0]) && IsPortableString(pair[1]) {
+			encoded = appendString(appendString(append(encoded, propertyUser), pair[0]), pair[1])
+		}
+	}
+	if text := properties.ContentType; text != "" && IsPortableString(text) {
+		encoded = appendString(append(encoded, propertyContentType), text)
+	}
+	if text := properties.ResponseTopic; text != "" && IsPortableString(text) && !strings.ContainsAny(text, "+#") {
+		encoded = appendString(append(encoded, propertyResponseTopic), text)
+	}
+	if data := properties.CorrelationData; len(data) > 0 && len(data) <= math.MaxUint16 {
+		encoded = appendString(append(encoded, propertyCorrelationData), string(data))
+	}
+	if properties.IsPayloadUTF8 {
+		encoded = append(encoded, propertyPayloadFormat, 1)
+	}
+	if properties.MessageExpiry != nil {
+		encoded = binary.BigEndian.AppendUint32(append(encoded, propertyMessageExpiry), *properties.MessageExpiry)
+	}
+	return encoded
+}
+
+// AppendPublish appends a PUBLISH.
 func (e Encoder) AppendPublish(buffer []byte, publish *Publish) []byte {
 	start := len(buffer)
 	buffer = appendString(buffer, publish.Topic)
@@ -132,13 +168,13 @@ func (e Encoder) AppendPublish(buffer []byte, publish *Publish) []byte {
 		buffer = binary.BigEndian.AppendUint16(buffer, publish.PacketID)
 	}
 	if e.Version == V5 {
-		var properties []byte
-		for _, pair := range publish.Properties.User {
-			properties = appendString(appendString(append(properties, propertyUser), pair[0]), pair[1])
-		}
-		buffer = appendProperties(buffer, properties)
+		buffer = appendProperties(buffer, encodeMessageProperties(&publish.Properties))
 	}
-	return insertHeader(append(buffer, publish.Payload...), start, TypePublish, publish.QoS<<1)
+	flags := publish.QoS << 1
+	if publish.IsDuplicate {
+		flags |= publishDuplicate
+	}
+	return insertHeader(append(buffer, publish.Payload...), start, TypePublish, flags)
 }
 
 // AppendPingResponse appends a PINGRESP.

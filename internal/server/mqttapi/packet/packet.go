@@ -55,6 +55,7 @@ const (
 	SessionTakenOver         Reason = 0x8e
 	InvalidTopicFilter       Reason = 0x8f
 	InvalidTopicName         Reason = 0x90
+	PacketIDNotFound         Reason = 0x92
 	InvalidTopicAlias        Reason = 0x94
 	PacketTooLarge           Reason = 0x95
 	QuotaExceeded            Reason = 0x97
@@ -100,7 +101,9 @@ type Properties struct {
 	User                       [][2]string
 	ContentType, ResponseTopic string
 	CorrelationData            []byte
-	SessionExpiry              uint32
+	IsPayloadUTF8              bool
+	// MessageExpiry and SessionExpiry are in seconds, and nil if absent.
+	MessageExpiry, SessionExpiry *uint32
 	// ReceiveMaximum and MaxPacketBytes are 0 if absent.
 	ReceiveMaximum uint16
 	MaxPacketBytes uint32
@@ -128,6 +131,22 @@ type Publish struct {
 	PacketID   uint16
 	Properties Properties
 	Payload    []byte
+	// IsRetained is only decoded, and IsDuplicate only encoded.
+	IsRetained, IsDuplicate bool
+}
+
+// The flags of a PUBLISH packet, other than its QoS.
+const (
+	publishRetain    = 0x01
+	publishDuplicate = 0x08
+)
+
+// Disconnect is a DISCONNECT packet.
+type Disconnect struct {
+	// Reason is Success in MQTT 3.1.1.
+	Reason Reason
+	// EndsSession is true if the packet sets the session expiry to 0.
+	EndsSession bool
 }
 
 // Subscribe is a SUBSCRIBE or UNSUBSCRIBE packet.

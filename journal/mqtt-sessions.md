@@ -1,0 +1,34 @@
+# One connection per MQTT session
+
+## Problem
+
+Testers found nineteen MQTT bugs. Most were two mistakes: only some appends of a connection expected the version of its session, and a retryable error was taken for a final one.
+
+## Fencing
+
+| Option | Result |
+| --- | --- |
+| Ask the other nodes to close the earlier connection | Not built. A paused node does not answer, and that is the case that matters |
+| Fence clean sessions by a fixed number of shared streams | Not built. It bounds the streams, but each CONNECT fails the next append of every other client of its stream |
+| **A record per CONNECT, and its version as a condition of every append** | Chosen. The store decides, so no timeout is involved. Each client ID leaves a stream |
+
+The order of the records is the order of the connections, except for a CONNECT that has waited at a paused node.
+The first idea was to refuse any CONNECT whose socket is closed. That would lose the message of every script that connects, publishes at QoS 0 and exits without reading the CONNACK.
+
+## Wills
+
+The successor could store its predecessor's will, which gives Mosquitto's order: online, offline, online. It was rejected: a client that sends DISCONNECT and
+at once connects to another node would get a will that it has withdrawn. So a replaced connection's will is dropped, and only that of an orphaned record is stored.
+
+## Deleted events at a cut-off site
+
+| Option | Result |
+| --- | --- |
+| Skip to the first local event | The earlier behavior. It loses commands that are readable after the cut |
+| Deliver the local events now, and the deleted ones later | Not built. An old command would follow a new one |
+| **Wait** | Chosen. To make it rare, a connected subscription saves its position after each deletion |
+
+## Acknowledgements in any order
+
+The record keeps `token` and `acknowledged` before the oldest unacknowledged message, and adds `sent` and `unacknowledged`. A node of the previous release ignores those two, and only repeats messages.
+Saving each packet ID before its use would cost a commit per delivery, so a record reserves a range of them.
