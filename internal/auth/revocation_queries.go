@@ -2,6 +2,7 @@ package auth
 
 import (
 	"crypto/x509"
+	"slices"
 	"time"
 
 	"github.com/kolvana/realmlog/internal/auth/certs"
@@ -39,3 +40,12 @@ func (a *Authority) SelectRevocations(realm string) map[RevocationTarget]time.Ti
 
 // GetClientRevocations returns FleetRules.ForClients.
 func (a *Authority) GetClientRevocations() published.Batch { return a.current.Load().fleet.ForClients }
+
+// FindRevocationTime returns the issue time up to which the certificates of name in realm are revoked, or the zero time.
+func (a *Authority) FindRevocationTime(realm, name string) time.Time {
+	current := a.current.Load()
+	return slices.MaxFunc([]time.Time{
+		current.revocations.FindRevocationTime(certs.Subject{Realm: realm, Name: name}),
+		current.fleet.Revocations[RevocationTarget{Realm: realm}], current.fleet.Revocations[RevocationTarget{Realm: realm, Name: name}],
+	}, time.Time.Compare)
+}

@@ -37,6 +37,16 @@ func (a *Authority) CertificateExpiry() time.Time {
 	return a.current.Load().keyPair.Leaf.NotAfter
 }
 
+// CheckKeyPair returns the expiry of the certificate in config, or why a node could not use it with the roots and revocations in effect.
+func (a *Authority) CheckKeyPair(config Config) (time.Time, error) {
+	current := a.current.Load()
+	probe := &snapshot{roots: current.roots, revocations: current.revocations, fleet: current.fleet}
+	if err := probe.loadKeyPair(config); err != nil {
+		return time.Time{}, err
+	}
+	return probe.keyPair.Leaf.NotAfter, nil
+}
+
 // NodeSecurity returns mutual TLS for connections between nodes, or nil without TLS.
 func (a *Authority) NodeSecurity() transport.Security { return a.NodeSecurityWith(AnonymousProtocol{}) }
 

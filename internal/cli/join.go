@@ -22,6 +22,7 @@ import (
 	"github.com/kolvana/realmlog/internal/auth/certs"
 	"github.com/kolvana/realmlog/internal/auth/login"
 	"github.com/kolvana/realmlog/internal/join"
+	"github.com/kolvana/realmlog/internal/node"
 )
 
 // The paths and names in deploy/systemd.
@@ -151,8 +152,8 @@ func (j *joinFlags) checkEnrolledState(command *cobra.Command, state join.State)
 		return nil
 	case j.isWorker && state.Role != api.MachineWorker:
 		return newUsageError(command, "--worker was given, but --dir %s belongs to node %s", j.directory, state.Name)
-	case len(j.options.Hosts) > 0 && !slices.Equal(j.options.Hosts, state.Hosts):
-		return newUsageError(command, "--host differs from %q, with which %s has enrolled; to move it, invite with --replace and use another --dir", state.Hosts, state.Name)
+	case len(j.options.Hosts) > 0 && (j.token == "" || state.Role != api.MachineNode) && !slices.Equal(j.options.Hosts, state.Hosts):
+		return newUsageError(command, "--host differs from %q, with which %s has enrolled; to move it with its data, invite with --replace %[2]s, and repeat this command with that --token", state.Hosts, state.Name)
 	}
 	return nil
 }
@@ -201,8 +202,11 @@ func (j *joinFlags) restartWithoutToken(role api.MachineRole) error {
 func serveMachine(ctx context.Context, machine *join.Machine) error {
 	root, state := newRootCommand(), machine.State()
 	if state.Role == api.MachineNode {
-		root.SetArgs([]string{"serve", "--config", machine.LocateFile(join.ConfigFileName)})
-		return root.ExecuteContext(ctx)
+		config, err := machine.LoadConfig()
+		if err != nil {
+			return err
+		}
+		return serveNode(ctx, config, node.Options{Release: readRelease()})
 	}
 	settings, err := machine.Login()
 	// A job has the same user ID, and could otherwise read the key from /proc.
@@ -221,5 +225,9 @@ func serveMachine(ctx context.Context, machine *join.Machine) error {
 		arguments = append(arguments, "--work-dir", machine.LocateFile("work"))
 	}
 	root.SetArgs(append(arguments, state.WorkerFlags...))
+	ctx = context.WithValue(ctx, jobEndpointsKey{}, func() []string { return machine.State().ListEndpoints() })
 	return root.ExecuteContext(context.WithValue(ctx, defaultLoginKey{}, settings))
 }
+
+// jobEndpointsKey is the context key of worker.Config.ListEndpoints.
+type jobEndpointsKey struct{}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 
@@ -26,20 +27,7 @@ func newServeCommand() *cobra.Command {
 			}
 			handler := slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel})
 			slog.SetDefault(slog.New(handler))
-			memory.SetHeapLimit()
-			for {
-				err := node.Run(command.Context(), config, options)
-				switch {
-				case command.Context().Err() != nil:
-					return err
-				case errors.Is(err, store.ErrDiverged):
-					slog.Error("restarting to rebuild this node from its peers", "error", err)
-				case errors.Is(err, store.ErrAbandoned):
-					slog.Warn("restarting without a realm", "error", err)
-				default:
-					return err
-				}
-			}
+			return serveNode(command.Context(), config, options)
 		},
 	}
 	flags := command.Flags()
@@ -50,4 +38,21 @@ func newServeCommand() *cobra.Command {
 	cobra.CheckErr(command.MarkFlagRequired("config"))
 	cobra.CheckErr(flags.MarkHidden("fault-injection"))
 	return command
+}
+
+func serveNode(ctx context.Context, config node.Config, options node.Options) error {
+	memory.SetHeapLimit()
+	for {
+		err := node.Run(ctx, config, options)
+		switch {
+		case ctx.Err() != nil:
+			return err
+		case errors.Is(err, store.ErrDiverged):
+			slog.Error("restarting to rebuild this node from its peers", "error", err)
+		case errors.Is(err, store.ErrAbandoned):
+			slog.Warn("restarting without a realm", "error", err)
+		default:
+			return err
+		}
+	}
 }

@@ -35,9 +35,10 @@ type nodeStatus struct {
 	// DiscardedAppends is as in api.Status.
 	DiscardedAppends uint64 `json:"discarded_appends,omitempty"`
 	// FormatVersion and MaxFormatVersion are as in api.Status; 0 if the node did not answer.
-	FormatVersion    int    `json:"format_version"`
-	MaxFormatVersion int    `json:"max_format_version"`
-	Detail           string `json:"detail,omitempty"`
+	FormatVersion    int                 `json:"format_version"`
+	MaxFormatVersion int                 `json:"max_format_version"`
+	Detail           string              `json:"detail,omitempty"`
+	Problems         []api.HealthProblem `json:"problems,omitempty"`
 	// Storage has no Logs, which are the same on all nodes.
 	Storage api.StorageStatus `json:"storage,omitzero"`
 }
@@ -122,7 +123,7 @@ func summarizeNode(member api.Member, status api.Status) nodeStatus {
 		FormatVersion: status.FormatVersion, MaxFormatVersion: status.MaxFormatVersion,
 		Position: status.Position, Release: status.Release, Detail: cmp.Or(status.Detail, status.Clock.DescribeProblems()),
 	}
-	node.Storage = status.Storage
+	node.Storage, node.Problems = status.Storage, status.Problems
 	node.Storage.Logs = nil
 	return node
 }
@@ -156,6 +157,7 @@ func (s realmStatus) writeTables(output io.Writer) {
 		}
 	}
 	s.writeDiscardedAppends(output)
+	s.writeProblems(output)
 	s.writeFailover(output)
 	writeHealth(output, s.Mirrors)
 	s.writePlacement(output)
@@ -169,6 +171,14 @@ func (s realmStatus) writeDiscardedAppends(output io.Writer) {
 	for _, node := range s.Nodes {
 		if node.DiscardedAppends > 0 {
 			fmt.Fprintf(output, "\nALARM: the log lacks appends that %s may have acknowledged (%d); run `realmlog discarded list` on that node\n", node.Name, node.DiscardedAppends)
+		}
+	}
+}
+
+func (s realmStatus) writeProblems(output io.Writer) {
+	for _, node := range s.Nodes {
+		for _, problem := range node.Problems {
+			fmt.Fprintf(output, "\nPROBLEM of %s: %s\n", node.Name, problem.Message)
 		}
 	}
 }

@@ -113,6 +113,7 @@ func runWorkerOnce(command *cobra.Command, config worker.Config, endpoints []str
 	defer store.Close()
 	store.TrustBareVersions() // A worker stops once its realm has another history.
 	config.Store, config.Endpoint = store, strings.Join(endpoints, ",")
+	config.ListEndpoints, _ = command.Context().Value(jobEndpointsKey{}).(func() []string)
 	config.Builds, config.Chunks = store, store
 	if readLogin(command).CA != "" {
 		config.HTTPScheme = "https"

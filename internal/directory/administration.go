@@ -61,10 +61,12 @@ func (d *Directory) RevokeCertificates(ctx context.Context, request api.RevokeRe
 	if err == nil && request.Serial != "" {
 		revocation.Serial, err = normalizeSerial(request.Serial)
 	}
-	if err == nil && revocation.Serial != "" && d.log.FindEnrolledName != nil {
-		// All certificates of an enrolled machine have one key.
+	var lastIssueTime time.Time
+	if err == nil && d.log.FindEnrolledTarget != nil {
 		var name string
-		if name, err = d.log.FindEnrolledName(ctx, request.Realm, request.Name, revocation.Serial); name != "" {
+		name, lastIssueTime, err = d.log.FindEnrolledTarget(ctx, auth.RevocationTarget{Realm: request.Realm, Name: request.Name, Serial: revocation.Serial})
+		// All certificates of an enrolled machine have one key.
+		if name != "" {
 			revocation.Name, revocation.Serial = name, ""
 		}
 	}
@@ -80,6 +82,9 @@ func (d *Directory) RevokeCertificates(ctx context.Context, request api.RevokeRe
 	for index, revocation := range revocations {
 		changes[index].entry = &pb.Entry{RequestId: request.ID, Value: &pb.Entry_Revocation{Revocation: revocation}}
 		changes[index].prepare = func(entry, previous *pb.Entry) error {
+			if lastIssueTime.After(time.Unix(0, entry.Version)) {
+				entry.Version = lastIssueTime.UnixNano()
+			}
 			d.limitIssuerRevocation(entry, previous)
 			return d.checkRevocationTarget(request)
 		}

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/auth"
 	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/consensus"
 	pb "github.com/kolvana/realmlog/internal/directory/directorypb"
@@ -38,8 +39,8 @@ type Realm struct {
 	// Now is the realm clock.
 	Now        func() time.Time
 	IsMirrored func(realm string) bool
-	// FindEnrolledName, unless nil, returns the name of the enrolled machine of realm that has name, or else serial. The result is "" for none.
-	FindEnrolledName func(ctx context.Context, realm, name, serial string) (string, error)
+	// FindEnrolledTarget, unless nil, is enrollment.Service.FindRevocationTarget.
+	FindEnrolledTarget func(context.Context, auth.RevocationTarget) (name string, lastIssueTime time.Time, _ error)
 }
 
 // replicatedLog is the stream in which the authority commits its records, without their passwords.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/client"
+	"github.com/kolvana/realmlog/internal/auth"
 	"github.com/kolvana/realmlog/internal/auth/certs"
 	"github.com/kolvana/realmlog/internal/auth/published"
 	pb "github.com/kolvana/realmlog/internal/directory/directorypb"
@@ -95,7 +96,14 @@ func TestRevocationBySerialCoversEveryCertificateOfAnEnrolledMachine(t *testing.
 	runFleetTest(t, func(f *testFleet) {
 		hq := f.addNode("hq", "hq-1")
 		first, renewed := f.enrollNode("hq-1", "a"), f.enrollNode("hq-1", "a")
-		hq.log.FindEnrolledName = func(context.Context, string, string, string) (string, error) { return "a", nil }
+		hq.stop()
+		f.advanceTime(0)
+		// The clock that gave the certificates their issue time was ahead.
+		lastIssueTime := time.Now()
+		hq.log.Now = func() time.Time { return time.Now().Add(-time.Hour) }
+		hq.log.FindEnrolledTarget = func(context.Context, auth.RevocationTarget) (string, time.Time, error) {
+			return "a", lastIssueTime, nil
+		}
 		_, err := hq.RevokeCertificates(f.Context(), api.RevokeRequest{Realm: "site-1", Serial: first[0].SerialNumber.Text(16)})
 		require.NoError(f, err)
 		require.ErrorContains(f, hq.authority.CheckSigner("site-1", renewed), "is revoked")

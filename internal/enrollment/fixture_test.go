@@ -76,7 +76,7 @@ func (l *memoryLog) Commit(_ context.Context, appends ...api.StreamAppend) (outc
 			return api.Errorf(api.CodeWrongExpectedVersion, "stream %q", part.Stream)
 		}
 		for _, added := range part.Events {
-			updated[part.Stream] = api.Event{Stream: part.Stream, Version: version + 1, NewEvent: added}
+			updated[part.Stream] = api.Event{Stream: part.Stream, Version: version + 1, Position: api.Position(l.commitCount + 1), NewEvent: added}
 		}
 	}
 	l.lastEvents = updated
@@ -100,7 +100,8 @@ type headquarters struct {
 	// mirrored has the realms of which it has events.
 	mirrored map[string]bool
 	// histories are those of log.
-	histories []api.HistoryID
+	histories    []api.HistoryID
+	lossPosition api.Position
 }
 
 func newHeadquarters(t *testing.T) *headquarters {
@@ -116,10 +117,13 @@ func newHeadquarters(t *testing.T) *headquarters {
 		h.config = enrollment.Config{
 			Realm: "hq", Node: name, ExcludedRealms: []string{"hq", "standby"}, Settings: settings, MachineSettings: h.settings, Directory: filepath.Join(h.directory, name),
 			Log: h.log, Authority: h.authority, Now: time.Now, LoadRevocations: func(context.Context) error { return nil },
-			ListMembers:   func() []api.Member { return []api.Member{{GRPCAddress: "10.0.0.12:7401"}} },
-			ListHistories: func() ([]api.HistoryID, error) { return h.histories, nil },
-			IsMirrored:    func(realm string) bool { return h.mirrored[realm] },
-			Revoke:        func(_ context.Context, realm, name string) error { return h.revoke(realm + "/" + name) },
+			ListMembers: func() []api.Member {
+				return []api.Member{{Name: "hq-1"}, {Name: "hq-2", GRPCAddress: "10.0.0.12:7401"}}
+			},
+			ListHistories:    func() ([]api.HistoryID, error) { return h.histories, nil },
+			FindLossPosition: func() (api.Position, error) { return h.lossPosition, nil },
+			IsMirrored:       func(realm string) bool { return h.mirrored[realm] },
+			Revoke:           func(_ context.Context, realm, name string) error { return h.revoke(realm + "/" + name) },
 		}
 		h.nodes = append(h.nodes, enrollment.New(h.config))
 	}

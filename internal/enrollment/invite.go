@@ -100,7 +100,7 @@ func (s *Service) InviteSite(ctx context.Context, request api.InviteRequest) (ap
 	_, _ = rand.Read(token.Secret) // It never fails.
 	now := s.config.Now()
 	added := invitation{
-		SecretHash: computeHash(token.Secret), IssueTime: time.Now().UTC(), Expires: now.Add(time.Duration(request.Validity)).UTC(),
+		SecretHash: computeHash(token.Secret), Expires: now.Add(time.Duration(request.Validity)).UTC(),
 		Remaining: map[api.MachineRole]int{api.MachineNode: int(request.Nodes), api.MachineWorker: int(request.Workers)},
 		Replace:   slices.Compact(slices.Sorted(slices.Values(request.Replace))),
 		Restore:   request.Restore, Peers: request.Peers, DNSNames: request.DNSNames, JobGrants: request.JobGrants,
@@ -113,6 +113,7 @@ func (s *Service) InviteSite(ctx context.Context, request api.InviteRequest) (ap
 		if !request.Restore && len(request.Peers)+len(record.listPeers("")) == 0 && s.config.IsMirrored(request.Realm) {
 			return nil, newExistingRealmError(request.Realm)
 		}
+		added.IssueTime = s.selectIssueTime(record, now)
 		counts, err := record.addInvitation(added, now)
 		result.Nodes, result.Workers = int32(counts[api.MachineNode]), int32(counts[api.MachineWorker])
 		return nil, err
@@ -121,6 +122,20 @@ func (s *Service) InviteSite(ctx context.Context, request api.InviteRequest) (ap
 		return api.Invitation{}, err
 	}
 	return result, nil
+}
+
+// selectIssueTime returns now, unless a revocation of the site or one of its machines would cover that time.
+func (s *Service) selectIssueTime(record *site, now time.Time) time.Time {
+	names := []string{""}
+	for _, known := range record.Machines {
+		names = append(names, known.Name)
+	}
+	for _, name := range names {
+		if revokedAt := s.config.Authority.FindRevocationTime(record.Realm, name); !now.After(revokedAt) {
+			now = revokedAt.Add(time.Nanosecond)
+		}
+	}
+	return now.UTC()
 }
 
 func newExistingRealmError(realm string) error {
@@ -132,6 +147,7 @@ func (s *Service) CancelInvitations(ctx context.Context, request api.CancelInvit
 	err = s.updateSite(ctx, request.Realm, func(record *site) ([]api.StreamAppend, error) {
 		record.removeExpired(s.config.Now())
 		result.Count, record.Invitations = int32(len(record.Invitations)), nil
+		record.awaitOnlyEnrolledNodes()
 		return nil, nil
 	})
 	return result, err

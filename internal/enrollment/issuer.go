@@ -1,6 +1,7 @@
 package enrollment
 
 import (
+	"bytes"
 	"context"
 	"crypto"
 	"crypto/x509"
@@ -8,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,7 +17,10 @@ import (
 	"github.com/kolvana/realmlog/internal/auth/certs"
 )
 
-const issuerFileName = "issuer.pem"
+const (
+	issuerFileName                      = "issuer.pem"
+	maxDelegationLead, maxDelegationAge = time.Minute, time.Hour
+)
 
 // issuerHolder has the node's intermediate CA.
 type issuerHolder struct {
@@ -60,6 +65,10 @@ func (s *Service) InstallIssuer(_ context.Context, request api.InstallIssuerRequ
 			return api.InstalledIssuer{}, api.Errorf(api.CodeInvalidArgument, "the name constraints of the certificate must exclude realm %q", realm)
 		}
 	}
+	// That time orders the delegations, and decides whether a revocation covers the intermediate.
+	if offset := certs.ParseIssueTime(chain[0]).Sub(s.config.Now()); offset > maxDelegationLead || offset < -maxDelegationAge {
+		return api.InstalledIssuer{}, api.Errorf(api.CodeFailedPrecondition, "the time of the delegation differs by %v from the clock of realm %q; correct the clock of the machine with the CA", offset.Round(time.Second), s.config.Realm)
+	}
 	path, err := s.verifyIssuer(intermediate)
 	if err != nil {
 		return api.InstalledIssuer{}, api.Errorf(api.CodeFailedPrecondition, "node %s does not accept what this CA signs; give the node the current ca.crt and revoked.crl first: %v", s.config.Node, err)
@@ -86,6 +95,34 @@ func (s *Service) loadIssuer() (_ *certs.Intermediate, err error) {
 		return nil, api.Errorf(api.CodeFailedPrecondition, "node %s has no intermediate CA; `realmlog cert delegate` creates one", s.config.Node)
 	}
 	return s.issuer.installed, err
+}
+
+// CheckIssuer returns why this node can issue no certificate, or nil. It verifies no signature.
+func (s *Service) CheckIssuer() error {
+	issuer, err := s.loadIssuer()
+	if err != nil {
+		return err
+	}
+	roots, _ := s.config.Authority.Trust()
+	hasRoot := slices.ContainsFunc(issuer.Chain, func(certificate *x509.Certificate) bool {
+		return slices.ContainsFunc(roots, func(root *x509.Certificate) bool { return bytes.Equal(root.RawSubject, certificate.RawIssuer) })
+	})
+	if !hasRoot || s.config.Authority.IsRevoked(issuer.Chain[0]) || time.Now().After(issuer.Chain[0].NotAfter) {
+		return api.Errorf(api.CodeFailedPrecondition, "the intermediate CA of node %s is revoked, has expired or has another root; `realmlog cert delegate` replaces it", s.config.Node)
+	}
+	return nil
+}
+
+// isOfRevokedNode reports whether the node that holds intermediate has been revoked since it got that. A thief may then have its key.
+func (s *Service) isOfRevokedNode(intermediate *x509.Certificate) bool {
+	holder := certs.Leaf{Subject: findHolder(intermediate), IssueTime: certs.ParseIssueTime(intermediate)}
+	return s.config.Authority.IsRevoked(holder.NewUnsigned(""))
+}
+
+func findHolder(intermediate *x509.Certificate) certs.Subject {
+	subject, _ := certs.ParseSubject(intermediate)
+	node, _ := certs.FindIssuerNode(subject.Name)
+	return certs.Subject{Realm: subject.Realm, Kind: certs.KindNode, Name: node}
 }
 
 // signVerified returns only a certificate that this node accepts, as its path to a root and as a PEM chain.

@@ -106,22 +106,24 @@ func (s *Service) formatNameSuffix() (string, error) {
 
 // describeAdmission lets a node bootstrap its realm only if that has neither another node nor events at headquarters.
 func (s *Service) describeAdmission(record *site, used *invitation, admitted *machine) (*enrollmentpb.Admission, error) {
-	admission := &enrollmentpb.Admission{Name: admitted.Name, Replaces: admitted.Replaces, Peers: record.listPeers(admitted.Name)}
+	peers := record.listPeers(admitted.Name)
 	for _, peer := range used.Peers {
-		if peer != admitted.Address && !slices.Contains(admission.Peers, peer) {
-			admission.Peers = append(admission.Peers, peer)
+		if peer != admitted.Address && !slices.Contains(peers, peer) {
+			peers = append(peers, peer)
 		}
 	}
+	isMirrored := s.config.IsMirrored(record.Realm)
 	switch {
-	case admitted.Role == api.MachineWorker && (len(admission.Peers) == 0 || used.Restore):
+	case admitted.Role == api.MachineWorker && (len(peers) == 0 || used.Restore):
 		return nil, api.Errorf(api.CodeUnavailable, "no node of realm %q has joined yet", record.Realm)
-	case len(admission.Peers) > 0 || admitted.AwaitsRestore || admitted.HasJoined:
-		return admission, nil
-	case s.config.IsMirrored(record.Realm):
+	case len(peers) > 0 || admitted.AwaitsRestore || admitted.HasJoined:
+	case isMirrored:
 		return nil, newExistingRealmError(record.Realm)
+	case record.Initializer != admitted.Name:
+		record.Initializer = admitted.Name
+		record.awaitInvitedNodes(used)
 	}
-	admission.Initializes = true
-	return admission, nil
+	return record.describeAdmission(admitted, peers, isMirrored), nil
 }
 
 // signFirstCertificates sets the chains of response, and returns the path of the machine's own certificate.
@@ -151,9 +153,9 @@ func (s *Service) checkHosts(hosts, dnsPatterns []string) error {
 	}
 	for _, host := range hosts {
 		ip := net.ParseIP(host)
-		isSameHost := func(address string) bool {
+		hasHost := func(address string) bool {
 			other, _, _ := net.SplitHostPort(address)
-			return strings.EqualFold(other, host) || ip != nil && ip.Equal(net.ParseIP(other))
+			return isSameHost(host, other)
 		}
 		matchesPattern := func(pattern string) bool {
 			matches, _ := path.Match(pattern, host)
@@ -164,7 +166,7 @@ func (s *Service) checkHosts(hosts, dnsPatterns []string) error {
 			// A client that dials this address reaches its own machine.
 		case ip.IsUnspecified() || len(host) > maxListItemBytes:
 			return api.Errorf(api.CodeInvalidArgument, "host %.255q must be an address that other machines can dial", host)
-		case slices.ContainsFunc(addresses, isSameHost) || s.config.Authority.HasHostName(host):
+		case slices.ContainsFunc(addresses, hasHost) || s.config.Authority.HasHostName(host):
 			return api.Errorf(api.CodePermissionDenied, "host %q belongs to headquarters", host)
 		case ip == nil && (strings.Contains(host, "*") || !slices.ContainsFunc(dnsPatterns, matchesPattern)):
 			return api.Errorf(api.CodePermissionDenied, "host %q is neither an IP address nor a name that `realmlog site invite --dns-name` has allowed", host)
@@ -173,11 +175,17 @@ func (s *Service) checkHosts(hosts, dnsPatterns []string) error {
 	return nil
 }
 
+func isSameHost(a, b string) bool {
+	ip := net.ParseIP(a)
+	return strings.EqualFold(a, b) || ip != nil && ip.Equal(net.ParseIP(b))
+}
+
 // describeMachine takes the verified path of the machine's certificate.
-func describeMachine(realm string, entry *machine, path []*x509.Certificate) api.Machine {
-	return api.Machine{
+func describeMachine(realm string, entry *machine, path []*x509.Certificate) machineRecord {
+	issuer, _ := certs.ParseSubject(path[1])
+	return machineRecord{Issuer: issuer, IssuerSerial: path[1].SerialNumber.Text(16), Machine: api.Machine{
 		Realm: realm, Name: entry.Name, Role: entry.Role, Address: entry.Address, Joined: entry.HasJoined,
 		Invited: certs.ParseIssueTime(path[0]).UTC(), Serial: path[0].SerialNumber.Text(16), Expires: path[0].NotAfter,
 		Root: certs.ComputeFingerprint(path[len(path)-1]), Delegated: certs.ParseIssueTime(path[1]).UTC(),
-	}
+	}}
 }

@@ -101,6 +101,8 @@ func ComputeRevocationsDigest(encoded []byte) []byte {
 type Caller struct {
 	Headquarters string
 	Addresses    []string
+	// FallbackAddresses are tried after Addresses.
+	FallbackAddresses []string
 	// SelectRoots returns the trusted roots, which may be among the certificates that headquarters has presented.
 	SelectRoots func(presented []*x509.Certificate) certs.Roots
 	Revocations certs.Revocations
@@ -114,27 +116,50 @@ type Caller struct {
 type Answer struct {
 	*enrollmentpb.Response
 	Presented []*x509.Certificate
+	// Address is where the sender was dialed.
+	Address string
 }
+
+// ErrRefused is in the error of a Call that a node of headquarters has answered.
+var ErrRefused = errors.New("headquarters has refused the request")
 
 // errForeignCA is not an api.Error, because the next address may be that of the right fleet.
 var errForeignCA = errors.New("its certificate is from another CA")
 
 // Call tries the addresses in random order, until one answers or refuses the request for a reason that holds at
-// every node. It calls newRequest with the local address of each connection, once the other end has proven its realm.
+// every node. An answer with an IssuerError is returned only if there is no other. It calls newRequest with the local address of each connection, once the other end has proven its realm.
 func (c Caller) Call(ctx context.Context, newRequest func(local net.IP) (*enrollmentpb.Request, error)) (Answer, error) {
 	var failures []error
-	for _, index := range rand.Perm(len(c.Addresses)) {
-		answer, err := c.callAddress(ctx, c.Addresses[index], newRequest)
-		if err == nil || IsFinal(err) || ctx.Err() != nil {
+	var withoutIssuer Answer
+	for _, address := range slices.Concat(shuffleAddresses(c.Addresses), shuffleAddresses(c.FallbackAddresses)) {
+		answer, err := c.callAddress(ctx, address, newRequest)
+		switch {
+		case err == nil && answer.IssuerError != "":
+			withoutIssuer = answer
+		case err == nil || IsFinal(err) || ctx.Err() != nil:
 			return answer, err
+		default:
+			failures = append(failures, fmt.Errorf("%s: %w", address, err))
 		}
-		failures = append(failures, fmt.Errorf("%s: %w", c.Addresses[index], err))
 	}
-	isAnswer := func(err error) bool { return errors.As(err, new(*api.Error)) }
-	if !slices.ContainsFunc(failures, isAnswer) && errors.Is(errors.Join(failures...), errForeignCA) {
-		return Answer{}, api.Errorf(api.CodePermissionDenied, "realm %q belongs to another fleet, or has replaced its CA: %v", c.Headquarters, errors.Join(failures...))
+	if withoutIssuer.Response != nil {
+		return withoutIssuer, nil
 	}
-	return Answer{}, api.Errorf(api.CodeUnavailable, "no node of realm %q has served the request: %v", c.Headquarters, errors.Join(failures...))
+	failure := errors.Join(failures...)
+	unavailable := api.Errorf(api.CodeUnavailable, "no node of realm %q has served the request: %v", c.Headquarters, failure)
+	switch {
+	case errors.As(failure, new(*api.Error)):
+		return Answer{}, fmt.Errorf("%w: %w", ErrRefused, unavailable)
+	case errors.Is(failure, errForeignCA):
+		return Answer{}, api.Errorf(api.CodePermissionDenied, "realm %q belongs to another fleet, or has replaced its CA: %v", c.Headquarters, failure)
+	}
+	return Answer{}, unavailable
+}
+
+func shuffleAddresses(addresses []string) []string {
+	shuffled := slices.Clone(addresses)
+	rand.Shuffle(len(shuffled), func(a, b int) { shuffled[a], shuffled[b] = shuffled[b], shuffled[a] })
+	return shuffled
 }
 
 // IsFinal reports whether a repeated Call would get the error err again.
@@ -166,7 +191,7 @@ func (c Caller) callAddress(ctx context.Context, address string, newRequest func
 	if _, err := protodelim.MarshalTo(conn, request); err != nil {
 		return Answer{}, err
 	}
-	answer := Answer{Response: &enrollmentpb.Response{}, Presented: conn.ConnectionState().PeerCertificates}
+	answer := Answer{Response: &enrollmentpb.Response{}, Presented: conn.ConnectionState().PeerCertificates, Address: address}
 	if err := (protodelim.UnmarshalOptions{MaxSize: maxResponseBytes}).UnmarshalFrom(bufio.NewReader(conn), answer.Response); err != nil {
 		return Answer{}, err
 	}

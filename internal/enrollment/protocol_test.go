@@ -151,7 +151,8 @@ func TestMachineTrustsOnlyARootThatItsRootHasSigned(t *testing.T) {
 
 func TestMachineRefusesARevokedNodeOfHeadquarters(t *testing.T) {
 	h := newHeadquarters(t)
-	stolenAddress := h.serveNode(h.openAuthority("hq", "hq-2"), h.nodes[1])
+	var requestCount atomic.Int32
+	stolenAddress := serveLinkPort(t, h.openAuthority("hq", "hq-2"), func(context.Context, *tls.Conn) { requestCount.Add(1) })
 	h.listen()
 	token := h.invite(api.InviteRequest{Realm: "site-1", Nodes: 1, Workers: 1})
 	h.enroll(token, "10.0.1.1")
@@ -161,7 +162,9 @@ func TestMachineRefusesARevokedNodeOfHeadquarters(t *testing.T) {
 	h.authority.SetFleetRules(auth.FleetRules{Revocations: map[auth.RevocationTarget]time.Time{{Realm: "hq", Name: "hq-2"}: time.Now()}})
 	h.advertiseAddress(stolenAddress)
 	renewUntilSettled(t, machine)
-	requireError(t, api.CodeUnavailable, `"hq-2" is revoked`)(machine.Renew(t.Context()))
+	require.Equal(t, []string{stolenAddress}, machine.State().Settings.Addresses)
+	renewUntilSettled(t, machine)
+	require.Zero(t, requestCount.Load())
 }
 
 func TestMachineThatMissedARotationReturnsWithANewToken(t *testing.T) {

@@ -5,9 +5,12 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/auth"
 	"github.com/kolvana/realmlog/internal/auth/certs"
 )
 
@@ -30,7 +33,15 @@ func newAppend(stream string, expected api.Version, eventType string, data any) 
 	}
 }
 
-func (s *Service) newMachineAppend(eventType string, described api.Machine) api.StreamAppend {
+// machineRecord is the data of a machine's events.
+type machineRecord struct {
+	api.Machine
+	// Issuer is the subject of its intermediate. Format version 3 omits it.
+	Issuer       certs.Subject `json:"issuer,omitzero"`
+	IssuerSerial string        `json:"issuer_serial,omitempty"`
+}
+
+func (s *Service) newMachineAppend(eventType string, described machineRecord) api.StreamAppend {
 	return newAppend(s.config.Realm+machineStreamInfix+described.Realm+"/"+described.Name, api.AnyVersion, eventType, described)
 }
 
@@ -83,7 +94,11 @@ func (s *Service) readSite(ctx context.Context, stream string) (record site, _ a
 	last, err := s.readLastEvent(ctx, stream)
 	if err == nil && last.Version != api.NoStream {
 		if err = json.Unmarshal(last.Data, &record); err != nil {
-			err = fmt.Errorf("stream %q: %w", stream, err)
+			return record, 0, fmt.Errorf("stream %q: %w", stream, err)
+		}
+		var lossPosition api.Position
+		if lossPosition, err = s.config.FindLossPosition(); last.Position <= lossPosition {
+			record.Invitations = nil
 		}
 	}
 	return record, last.Version, err
@@ -112,13 +127,14 @@ func (s *Service) ListMachines(ctx context.Context, request api.MachineListReque
 		if latest.Type != typeMachineReported {
 			continue
 		}
-		var described api.Machine
+		var described machineRecord
 		if err := json.Unmarshal(latest.Data, &described); err != nil {
 			return api.MachineList{}, fmt.Errorf("stream %q: %w", latest.Stream, err)
 		}
 		leaf := certs.Leaf{Subject: certs.Subject{Realm: described.Realm, Kind: certs.KindNode, Name: described.Name}, IssueTime: described.Invited}
-		described.Revoked = s.config.Authority.IsRevoked(leaf.NewUnsigned(described.Serial))
-		list.Machines = append(list.Machines, described)
+		issuer := certs.Leaf{Subject: described.Issuer, IssueTime: described.Delegated}
+		described.Revoked = s.config.Authority.IsRevoked(leaf.NewUnsigned(described.Serial)) || s.config.Authority.IsRevoked(issuer.NewUnsigned(described.IssuerSerial))
+		list.Machines = append(list.Machines, described.Machine)
 	}
 	if page.End {
 		list.Next = ""
@@ -126,8 +142,36 @@ func (s *Service) ListMachines(ctx context.Context, request api.MachineListReque
 	return list, nil
 }
 
+// FindRevocationTarget returns the name of the enrolled machine that a revocation selects, or "" for none or a whole site.
+// It also returns the latest issue time that the revocation must cover, whatever the clocks were.
+func (s *Service) FindRevocationTarget(ctx context.Context, target auth.RevocationTarget) (name string, lastIssueTime time.Time, _ error) {
+	record, _, err := s.readSite(ctx, s.config.Realm+siteStreamInfix+target.Realm)
+	issueTimes := []time.Time{{}}
+	for _, open := range record.Invitations {
+		issueTimes = append(issueTimes, open.IssueTime)
+	}
+	isWholeSite := target.Name == "" && target.Serial == ""
+	for request, hasMore := (api.MachineListRequest{Realm: target.Realm}), len(record.Machines) > 0; hasMore && err == nil; {
+		var page api.MachineList
+		page, err = s.ListMachines(ctx, request)
+		for _, listed := range page.Machines {
+			if listed.Name == target.Name || target.Name == "" && listed.Serial == target.Serial {
+				name = listed.Name
+			}
+			if isWholeSite || listed.Name == name {
+				issueTimes = append(issueTimes, listed.Invited)
+			}
+		}
+		request.After, hasMore = page.Next, page.Next != ""
+	}
+	if name == "" && !isWholeSite {
+		return "", time.Time{}, err
+	}
+	return name, slices.MaxFunc(issueTimes, time.Time.Compare), err
+}
+
 // differsFromRecord keeps a machine that repeats its report from growing the log.
-func (s *Service) differsFromRecord(ctx context.Context, described api.Machine) (bool, error) {
+func (s *Service) differsFromRecord(ctx context.Context, described machineRecord) (bool, error) {
 	report := s.newMachineAppend(typeMachineReported, described)
 	last, err := s.readLastEvent(ctx, report.Stream)
 	return !bytes.Equal(last.Data, report.Events[0].Data), err

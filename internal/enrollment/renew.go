@@ -4,51 +4,81 @@ import (
 	"context"
 	"crypto/x509"
 	"log/slog"
+	"math"
+	"net"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/auth"
 	"github.com/kolvana/realmlog/internal/auth/certs"
 	"github.com/kolvana/realmlog/internal/enrollment/enrollmentpb"
 )
 
-// renew answers the holder of the certificate chain. It reads the log only for a report.
+// renew answers the holder of the certificate chain. It needs the log only for a report, and after the revocation of a node of headquarters.
 func (s *Service) renew(ctx context.Context, chain []*x509.Certificate, request *enrollmentpb.RenewRequest) (*enrollmentpb.Response, error) {
 	path, leaf, err := s.verifyEnrolled(chain)
 	if err != nil {
 		return nil, err
 	}
-	issuer, err := s.loadIssuer()
-	if err != nil {
-		return nil, err
+	// A renewal must not depend on a majority of headquarters.
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	keyHash := computeHash(path[0].RawSubjectPublicKeyInfo)
+	if s.isOfRevokedNode(path[1]) {
+		err := s.updateSite(ctx, leaf.Realm, func(record *site) ([]api.StreamAppend, error) {
+			_, err := record.findByKey(leaf.Name, keyHash)
+			return nil, err
+		})
+		if err != nil {
+			return nil, api.Errorf(api.CodeUnavailable, "the certificate is from a revoked node of headquarters, so it is renewed only for a recorded machine: %v", err)
+		}
 	}
 	response := &enrollmentpb.Response{}
-	if response.Chain, err = s.renewIfDue(issuer, path, leaf); err != nil {
+	if err := s.renewCertificates(path, leaf, request, response); request.AcceptsIssuerError && api.CodeOf(err) == api.CodeFailedPrecondition {
+		// The machine still needs the settings.
+		response.IssuerError = api.AsError(err, api.CodeInternal).Message
+	} else if err != nil {
 		return nil, err
 	}
-	// A job can overwrite its certificate, which must not keep the worker's from being renewed.
-	jobChain, _ := certs.ParseCertificates(request.JobChain)
-	if jobPath, jobLeaf, err := s.verifyEnrolled(jobChain); err == nil && jobLeaf.Subject == leaf.Subject {
-		if response.JobChain, err = s.renewIfDue(issuer, jobPath, jobLeaf); err != nil {
-			return nil, err
-		}
+	if histories, _ := s.config.ListHistories(); len(histories) > 0 {
+		response.History = uint64(histories[len(histories)-1])
 	}
 	// A machine with a new certificate reports that next. A node that lacks one of the machine's roots would record the wrong one.
 	roots, _ := s.config.Authority.Trust()
 	isUnknown := func(root string) bool { return !slices.Contains(roots.ListFingerprints(), root) }
 	if request.Report != nil && response.Chain == nil && !slices.ContainsFunc(request.Report.TrustedRoots, isUnknown) {
-		// A renewal must not depend on a majority of headquarters.
-		ctx, cancel := context.WithTimeout(ctx, reportTimeout)
-		defer cancel()
-		err := s.recordReport(ctx, leaf.Subject, path, request.Report)
+		err := s.recordReport(ctx, leaf, path, request.Report)
 		if response.IsReportRecorded = err == nil; err != nil {
 			slog.Warn("the report of a machine was not recorded", "site", leaf.Realm, "machine", leaf.Name, "error", err)
 		}
+	}
+	if request.Site != nil {
+		// The machine asks again.
+		response.Site, _ = s.describeSite(ctx, leaf.Subject, keyHash, request.Site)
 	}
 	return response, nil
 }
 
 const reportTimeout = 5 * time.Second
+
+// renewCertificates sets the chains of response that are due.
+func (s *Service) renewCertificates(path []*x509.Certificate, leaf certs.Leaf, request *enrollmentpb.RenewRequest, response *enrollmentpb.Response) error {
+	issuer, err := s.loadIssuer()
+	if err != nil {
+		return err
+	}
+	if response.Chain, err = s.renewIfDue(issuer, path, leaf); err != nil {
+		return err
+	}
+	// A job can overwrite its certificate, which must not keep the worker's from being renewed.
+	jobChain, _ := certs.ParseCertificates(request.JobChain)
+	if jobPath, jobLeaf, jobErr := s.verifyEnrolled(jobChain); jobErr == nil && jobLeaf.Subject == leaf.Subject {
+		response.JobChain, err = s.renewIfDue(issuer, jobPath, jobLeaf)
+	}
+	return err
+}
 
 // verifyEnrolled accepts only a valid certificate that an intermediate has issued.
 func (s *Service) verifyEnrolled(chain []*x509.Certificate) ([]*x509.Certificate, certs.Leaf, error) {
@@ -64,12 +94,22 @@ func (s *Service) verifyEnrolled(chain []*x509.Certificate) ([]*x509.Certificate
 }
 
 // renewIfDue returns a PEM chain if issuer is of a later delegation, or can extend the validity by the share renewalDivisor.
-// It returns nil for an issuer of an earlier delegation, which may be about to be revoked.
+//
+// An issuer of an earlier delegation may be about to be revoked, so it leaves a machine to the member that has a later one,
+// until half of the validity has passed. The other data centre has its own delegations, whose order means nothing here.
 func (s *Service) renewIfDue(issuer *certs.Intermediate, path []*x509.Certificate, leaf certs.Leaf) ([]byte, error) {
 	validity := s.config.Settings.resolveValidity()
 	extension := min(validity, time.Until(issuer.Chain[0].NotAfter)) - time.Until(path[0].NotAfter)
-	order := certs.ParseIssueTime(issuer.Chain[0]).Compare(certs.ParseIssueTime(path[1]))
-	if order < 0 || order == 0 && extension < validity/renewalDivisor {
+	minExtension := validity / renewalDivisor
+	holder, own := findHolder(path[1]), findHolder(issuer.Chain[0])
+	isHolder := func(member api.Member) bool { return member.Name == holder.Name }
+	switch order := certs.ParseIssueTime(issuer.Chain[0]).Compare(certs.ParseIssueTime(path[1])); {
+	case order > 0, s.isOfRevokedNode(path[1]) && !s.isOfRevokedNode(issuer.Chain[0]):
+		minExtension = math.MinInt64
+	case order < 0 && holder.Realm == own.Realm && holder != own && slices.ContainsFunc(s.config.ListMembers(), isHolder):
+		minExtension = validity / 2
+	}
+	if extension < minExtension {
 		return nil, nil
 	}
 	_, encoded, err := s.signVerified(issuer, leaf, path[0].PublicKey)
@@ -77,12 +117,13 @@ func (s *Service) renewIfDue(issuer *certs.Intermediate, path []*x509.Certificat
 }
 
 // recordReport also completes the replacements of a machine that has joined.
-func (s *Service) recordReport(ctx context.Context, subject certs.Subject, path []*x509.Certificate, report *enrollmentpb.Report) error {
+func (s *Service) recordReport(ctx context.Context, leaf certs.Leaf, path []*x509.Certificate, report *enrollmentpb.Report) error {
+	subject, keyHash := leaf.Subject, computeHash(path[0].RawSubjectPublicKeyInfo)
 	return s.updateSite(ctx, subject.Realm, func(record *site) (appends []api.StreamAppend, _ error) {
-		reporter := record.findByName(subject.Name)
-		// The key tells a worker from its jobs.
-		if reporter == nil || reporter.KeyHash != computeHash(path[0].RawSubjectPublicKeyInfo) {
-			return nil, api.Errorf(api.CodeNotFound, "realm %q has no enrolled machine %q with that key", subject.Realm, subject.Name)
+		record.restoreMachine(leaf, keyHash, report.Address)
+		reporter, err := record.findByKey(subject.Name, keyHash)
+		if err != nil {
+			return nil, err
 		}
 		reporter.HasJoined = reporter.HasJoined || report.HasJoined
 		described := describeMachine(subject.Realm, reporter, path)
@@ -103,9 +144,26 @@ func (s *Service) recordReport(ctx context.Context, subject certs.Subject, path 
 			if err := s.config.Revoke(ctx, subject.Realm, name); err != nil {
 				return nil, err
 			}
-			appends = append(appends, s.newMachineAppend(typeMachineReplaced, api.Machine{Realm: subject.Realm, Name: name}))
+			appends = append(appends, s.newMachineAppend(typeMachineReplaced, machineRecord{Machine: api.Machine{Realm: subject.Realm, Name: name}}))
 		}
 		record.Machines = slices.DeleteFunc(record.Machines, func(other machine) bool { return slices.Contains(replaced, other.Name) })
+		record.finishFormation()
 		return appends, nil
 	})
+}
+
+// restoreMachine adds the machine with the valid certificate leaf if a restore or promotion has lost its entry.
+// It takes the address of a node only if the certificate has that host.
+func (s *site) restoreMachine(leaf certs.Leaf, keyHash, address string) {
+	restored := machine{Name: leaf.Name, applicant: applicant{Role: api.MachineWorker, KeyHash: keyHash}}
+	isMachine := slices.Contains(leaf.Grants, string(auth.RoleWorker))
+	if leaf.Kind == certs.KindNode {
+		host, port, _ := net.SplitHostPort(address)
+		_, portErr := strconv.ParseUint(port, 10, 16)
+		isMachine = portErr == nil && slices.ContainsFunc(leaf.Hosts, func(other string) bool { return isSameHost(host, other) })
+		restored.Role, restored.Address = api.MachineNode, address
+	}
+	if isMachine && s.findByName(leaf.Name) == nil && len(s.Machines) < api.MaxSiteMachines {
+		s.Machines = append(s.Machines, restored)
+	}
 }

@@ -7,6 +7,8 @@
 //     nothing new, needs no stored state, and is covered by every revocation of its name.
 //  3. No private key leaves the machine that has created it.
 //  4. No name is given to two machines, even if a restore or promotion has lost the record of the first.
+//  5. No invitation outlasts a restore or promotion that may have lost its use or its cancellation.
+//  6. What the intermediate of a revoked node has signed is renewed only for a recorded key.
 package enrollment
 
 import (
@@ -100,6 +102,8 @@ type Config struct {
 	IsMirrored func(realm string) bool
 	// ListHistories returns the histories of the local realm's log, oldest first.
 	ListHistories func() ([]api.HistoryID, error)
+	// FindLossPosition returns the position after which the latest restore or unplanned promotion may have lost events, or 0.
+	FindLossPosition func() (api.Position, error)
 	// LoadRevocations returns once Authority enforces the revocations in the log, which a restored node has nowhere else.
 	LoadRevocations func(context.Context) error
 	// Revoke revokes the certificates of a replaced machine throughout the fleet.

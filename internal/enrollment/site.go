@@ -16,6 +16,11 @@ type site struct {
 	Machines    []machine    `json:"machines,omitempty"`
 	// LastNumbers has the number in the latest name of each role.
 	LastNumbers map[api.MachineRole]int `json:"last_numbers,omitempty"`
+	// Initializer is the node that may bootstrap the realm. Generation counts those that were replaced before they had.
+	Initializer string `json:"initializer,omitempty"`
+	Generation  uint32 `json:"generation,omitempty"`
+	// InitialNodeCount is as in enrollmentpb.Admission. It is replaced, never modified.
+	InitialNodeCount *uint32 `json:"initial_node_count,omitempty"`
 }
 
 type invitation struct {
@@ -54,6 +59,8 @@ type machine struct {
 	HasJoined bool `json:"has_joined,omitempty"`
 	// IsGone is set once another node has its address, or a restore has begun.
 	IsGone bool `json:"is_gone,omitempty"`
+	// Generation is the latest site.Generation that the node had saved while it had never started.
+	Generation uint32 `json:"generation,omitempty"`
 }
 
 func (s *site) findMachine(matches func(machine) bool) *machine {
@@ -65,6 +72,14 @@ func (s *site) findMachine(matches func(machine) bool) *machine {
 
 func (s *site) findByName(name string) *machine {
 	return s.findMachine(func(candidate machine) bool { return candidate.Name == name })
+}
+
+// findByKey tells a worker from its jobs, which have its name.
+func (s *site) findByKey(name, keyHash string) (*machine, error) {
+	if found := s.findByName(name); found != nil && found.KeyHash == keyHash {
+		return found, nil
+	}
+	return nil, api.Errorf(api.CodeNotFound, "realm %q has no enrolled machine %q with that key", s.Realm, name)
 }
 
 // listPeers returns the addresses of the nodes other than the one named self.
@@ -102,7 +117,7 @@ func (s *site) addInvitation(added invitation, now time.Time) (map[api.MachineRo
 func (s *site) findInvitation(secretHash string, now time.Time) (*invitation, error) {
 	index := slices.IndexFunc(s.Invitations, func(candidate invitation) bool { return candidate.SecretHash == secretHash })
 	if index < 0 {
-		return nil, api.Errorf(api.CodePermissionDenied, "the token is not an invitation to realm %q, or it has expired or been canceled", s.Realm)
+		return nil, api.Errorf(api.CodePermissionDenied, "the token is not an invitation to realm %q, or it has expired or been canceled, or headquarters has been restored or promoted since", s.Realm)
 	}
 	found := &s.Invitations[index]
 	if !now.Before(found.Expires) {
@@ -113,10 +128,16 @@ func (s *site) findInvitation(secretHash string, now time.Time) (*invitation, er
 
 // admit returns the entry of joining, which it adds unless that has already joined with used.
 // A known key with another invitation keeps its name, so that a machine whose certificate is no longer valid can return.
+// If that invitation replaces it, it may have another address.
 func (s *site) admit(used *invitation, joining applicant, nameSuffix string) (*machine, error) {
+	s.reviveNodes(used)
 	known := s.findMachine(func(candidate machine) bool { return candidate.KeyHash == joining.KeyHash })
+	if known != nil && known.Role == joining.Role && slices.Contains(used.Replace, known.Name) {
+		known.Address = joining.Address
+	}
 	if known != nil && (known.applicant != joining || known.IsGone) {
-		return nil, api.Errorf(api.CodePermissionDenied, "the key is that of %s %s at address %q, or that machine has been replaced; join with an empty directory", known.Role, known.Name, known.Address)
+		return nil, api.Errorf(api.CodePermissionDenied, "the key is that of %s %s at address %q, or that machine has been replaced; "+
+			"to move it, invite with --replace %[2]s, and otherwise join with an empty directory", known.Role, known.Name, known.Address)
 	}
 	if known != nil && known.SecretHash == used.SecretHash {
 		return known, nil
@@ -139,7 +160,10 @@ func (s *site) admit(used *invitation, joining applicant, nameSuffix string) (*m
 		return nil, err
 	}
 	if joining.Role == api.MachineNode {
-		added.AwaitsRestore, used.Restore = used.Restore, false
+		if added.AwaitsRestore, used.Restore = used.Restore, false; added.AwaitsRestore {
+			s.Initializer, s.Generation, s.InitialNodeCount = "", 0, nil
+			s.awaitInvitedNodes(used)
+		}
 		s.displaceNodes(&added)
 	}
 	added.Name = s.assignName(joining.Role) + nameSuffix
@@ -167,9 +191,34 @@ func (s *site) takeReplacement(used *invitation, joining applicant) (name string
 	return name
 }
 
+func (m machine) isRestorePending() bool { return m.AwaitsRestore && !m.HasJoined && !m.IsGone }
+
+// reviveNodes counts the nodes that a pending restore replaces as peers again, unless used is its invitation: it may have been abandoned.
+// They are still revoked if it completes.
+func (s *site) reviveNodes(used *invitation) {
+	restorer := s.findMachine(machine.isRestorePending)
+	if restorer == nil || restorer.SecretHash == used.SecretHash {
+		return
+	}
+	for index, other := range s.Machines {
+		hasAddress := func(later machine) bool { return later.Address == other.Address }
+		if other.HasJoined && slices.Contains(restorer.Replaces, other.Name) {
+			s.Machines[index].IsGone = slices.ContainsFunc(s.Machines[index+1:], hasAddress)
+		}
+	}
+}
+
 // displaceNodes lets added replace the node whose address it has, or all nodes before a restore.
-// It also takes over what those had yet to replace.
+// It also takes over what those had yet to replace, but a restore only with the same invitation.
 func (s *site) displaceNodes(added *machine) {
+	if restorer := s.findMachine(machine.isRestorePending); restorer != nil && !added.AwaitsRestore && (restorer.Address == added.Address || slices.Contains(added.Replaces, restorer.Name)) {
+		if added.AwaitsRestore = restorer.SecretHash == added.SecretHash; added.AwaitsRestore {
+			added.Replaces, restorer.IsGone = append([]string{restorer.Name}, restorer.Replaces...), true
+			return
+		}
+		added.Replaces = append(added.Replaces, restorer.Name)
+		restorer.Replaces, restorer.IsGone, s.InitialNodeCount = nil, true, nil
+	}
 	for index := range s.Machines {
 		other := &s.Machines[index]
 		if other.Role == api.MachineNode && (added.AwaitsRestore || other.Address == added.Address) {

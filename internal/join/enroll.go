@@ -54,20 +54,30 @@ func repeatUntilSuccess(ctx context.Context, activity string, isFinal func(error
 }
 
 // Enroll gets the machine's certificates with tokenText, and waits while headquarters is unavailable. It does nothing if the
-// machine has already used that token. With another token, an enrolled machine keeps its name, role and addresses.
+// machine has already used that token. With another token, an enrolled machine keeps its name, role and ports, and by default its hosts.
 func (m *Machine) Enroll(ctx context.Context, tokenText string, options Options) error {
 	token, err := enrollment.ParseToken(tokenText)
 	if err != nil {
 		return err
 	}
 	state, tokenHash := m.State(), fmt.Sprintf("%x", sha256.Sum256(token.Secret))
+	isMoving := state.Name != "" && len(options.Hosts) > 0 && !slices.Equal(options.Hosts, state.Hosts)
 	switch {
+	case state.TokenHash == tokenHash && isMoving:
+		return fmt.Errorf("%s has used this token with the hosts %q; to move it, invite with --replace %[1]s", state.Name, state.Hosts)
 	case state.TokenHash == tokenHash:
 		return nil
 	case state.Name == "":
 		state = State{Realm: token.Realm, Role: options.Role, WorkerFlags: options.WorkerFlags}
 	case state.Realm != token.Realm:
 		return fmt.Errorf("the token is for realm %q, but %s belongs to %s of realm %q", token.Realm, m.directory, state.Name, state.Realm)
+	}
+	if isMoving {
+		state.Hosts, state.Self = options.Hosts, moveMember(state.Self, options.Hosts[0])
+		state.recordMove(state.Name, options.Hosts[0])
+		if err := checkPorts(state.Self); err != nil {
+			return err
+		}
 	}
 	request, err := m.newJoinRequest(token, state.Role)
 	if err != nil {
@@ -102,6 +112,7 @@ func (m *Machine) Enroll(ctx context.Context, tokenText string, options Options)
 	if _, err := m.installFiles(selectPinned(answer.Presented), answer); err != nil {
 		return err
 	}
+	state.setSettings(answer.Settings, answer.Address, token.Addresses)
 	return m.saveEnrollment(state, tokenHash, answer)
 }
 
@@ -169,7 +180,7 @@ func (m *Machine) saveEnrollment(state State, tokenHash string, answer enrollmen
 			}
 		}
 	}
-	state.TokenHash, state.Settings, state.ReportHash = tokenHash, answer.Settings, ""
+	state.TokenHash, state.ReportHash = tokenHash, ""
 	state.HeadquartersRevocations = enrollment.MergeRevocations(nil, answer.HeadquartersRevocations)
 	return m.updateState(func(saved *State) { *saved = state })
 }

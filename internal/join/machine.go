@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"go.yaml.in/yaml/v3"
 
@@ -51,6 +52,14 @@ type State struct {
 
 	Admission *enrollmentpb.Admission `json:"admission"`
 	Settings  *enrollmentpb.Settings  `json:"settings"`
+	// FallbackAddresses has the addresses at which headquarters has last answered, if Settings lacks the one that was dialed.
+	FallbackAddresses []string `json:"fallback_addresses,omitempty"`
+	// StartedTemplate is the Settings.NodeTemplate with which the node has last started, if that is known.
+	StartedTemplate *string `json:"started_template,omitempty"`
+	// MovedHosts has, by name, the hosts of the members that have enrolled again at another one.
+	MovedHosts map[string]string `json:"moved_hosts,omitempty"`
+	// History is that of headquarters in its last answer.
+	History uint64 `json:"history,omitempty"`
 	// HeadquartersRevocations keeps a stolen node of headquarters from changing Settings.
 	HeadquartersRevocations []*enrollmentpb.Revocation `json:"headquarters_revocations,omitempty"`
 	// Members is the last known membership. It is empty until a node knows the realm that it joins.
@@ -66,8 +75,27 @@ type Machine struct {
 	directory string
 	key       crypto.Signer
 
+	// renewalDue and restartDue are signals for Run.
+	renewalDue, restartDue chan struct{}
+	// requestSlot is a mutex for a request to headquarters and the installation of its answer.
+	requestSlot chan struct{}
+	// hasHadVoters is true once the realm has had the voters for its first append.
+	hasHadVoters atomic.Bool
+	// isIsolated is true while no known node of the realm has a leader.
+	isIsolated atomic.Bool
+
 	mutex sync.Mutex
 	state State
+	// config is the content of ConfigFileName, and template the Settings.NodeTemplate in it.
+	config   node.Config
+	template string
+	// failedStart is nil unless the node runs with State.StartedTemplate because it could not start with a later one.
+	failedStart *failedStart
+	// loadedTemplate is that of the last LoadConfig, and hasStarted whether the node has started since.
+	loadedTemplate string
+	hasStarted     bool
+	// renewalProblem is the last refusal of headquarters, or empty.
+	renewalProblem string
 }
 
 // Open reads the state in directory, which may have none. The key is the result of LoadKey.
@@ -76,7 +104,7 @@ func Open(directory string, key crypto.Signer) (*Machine, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Machine{directory: directory, key: key}
+	m := &Machine{directory: directory, key: key, renewalDue: make(chan struct{}, 1), restartDue: make(chan struct{}, 1), requestSlot: make(chan struct{}, 1)}
 	content, err := os.ReadFile(m.LocateFile(stateFileName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return m, nil
@@ -134,6 +162,7 @@ func (m *Machine) updateState(change func(*State)) error {
 	defer m.mutex.Unlock()
 	changed := m.state
 	change(&changed)
+	changed.Members = changed.applyMoves(changed.Members)
 	if err := m.writeConfig(changed); err != nil {
 		return err
 	}
@@ -163,10 +192,14 @@ func (m *Machine) writeConfig(state State) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	settings := state.copySettingsWithFallback()
+	if m.failedStart != nil && m.failedStart.template == settings.NodeTemplate {
+		settings.NodeTemplate = *state.StartedTemplate
+	}
 	config, err := node.NewEnrolledConfig(node.Config{
 		Realm: state.Realm, Node: state.Name, Members: state.Members, DataDirectory: dataDirectoryName, UsersFile: usersFileName,
 		TLS: &auth.TLSFiles{CA: certs.CAFileName, Certificate: CertificateFileName, Key: KeyFileName},
-	}, state.Settings, overrides)
+	}, settings, overrides)
 	if err != nil {
 		return fmt.Errorf("the configuration from enrollment.site at headquarters and %s: %w", m.LocateFile(overridesFileName), err)
 	}
@@ -175,7 +208,9 @@ func (m *Machine) writeConfig(state State) error {
 		return err
 	}
 	header := fmt.Sprintf("# `realmlog join` overwrites this file. Put this node's own keys in %s.\n", overridesFileName)
-	_, err = m.writeIfChanged(ConfigFileName, append([]byte(header), content...))
+	if _, err = m.writeIfChanged(ConfigFileName, append([]byte(header), content...)); err == nil {
+		m.config, m.template = config, settings.NodeTemplate
+	}
 	return err
 }
 

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/client"
@@ -16,8 +18,8 @@ import (
 )
 
 // A realm grows one node at a time. The first node bootstraps a realm of one, and each further one adds itself as a
-// learner with its own certificate, which is an admin's. So no machine waits for a later one, and a replacement is
-// the same as any other join, followed by a removal.
+// learner with its own certificate, which is an admin's. So a replacement is the same as any other join, followed by
+// a removal. Machine.CheckVoters holds back the appends of a realm that is still too small.
 
 const (
 	membersInterval = 10 * time.Second
@@ -25,46 +27,42 @@ const (
 	attemptTimeout = 30 * time.Second
 )
 
-// Run calls serve, which runs the node or worker, and maintains the machine's files until that returns.
-func (m *Machine) Run(ctx context.Context, serve func(context.Context) error) error {
-	var background sync.WaitGroup
-	defer background.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	renewalDue := make(chan struct{}, 1)
-	background.Go(func() { m.runRenewals(ctx, renewalDue) })
-	if err := m.prepareNode(ctx); err != nil {
-		return err
+// maintainMembership adds the node to its realm, and then keeps the saved members current until ctx is done.
+func (m *Machine) maintainMembership(ctx context.Context) {
+	if !m.State().HasJoined && repeatUntilSuccess(ctx, "join the realm", nil, func() error { return m.joinRealm(ctx) }) == nil {
+		slog.Info("joined the realm")
+		notify.Signal(m.renewalDue)
 	}
-	background.Go(func() {
-		if !m.State().HasJoined && repeatUntilSuccess(ctx, "join the realm", nil, func() error { return m.joinRealm(ctx) }) == nil {
-			slog.Info("joined the realm")
-			notify.Signal(renewalDue)
-		}
-		for ctx.Err() == nil {
-			// The saved members only help the next start, so a failure is not reported.
-			_ = m.callRealm(ctx, m.State().ListEndpoints(), m.saveMembers)
-			_ = notify.Sleep(ctx, membersInterval)
-		}
-	})
-	return serve(ctx)
+	for ctx.Err() == nil {
+		// The saved members only help the next start and the jobs, so a failure is not reported.
+		_ = m.callRealm(ctx, m.State().ListEndpoints(), m.saveMembers)
+		_ = notify.Sleep(ctx, membersInterval)
+	}
 }
 
-// callRealm calls use with the first of endpoints that is ready, and with its status.
+// callRealm calls use with one of endpoints that has a leader, and with its status. The order is random, so that no node can stall the caller for good.
+// If there is none, the next renewal asks for the realm's addresses.
 func (m *Machine) callRealm(ctx context.Context, endpoints []string, use func(context.Context, *client.Client, api.Status) error) error {
-	var failures []error
-	for _, endpoint := range endpoints {
-		isReady := false
-		err := m.callNode(ctx, endpoint, func(ctx context.Context, realm *client.Client, status api.Status) error {
-			if isReady = status.Ready; !isReady {
+	failures := []error{errors.New("no node of the realm has a leader")}
+	for _, index := range rand.Perm(len(endpoints)) {
+		canServe := false
+		err := m.callNode(ctx, endpoints[index], func(ctx context.Context, realm *client.Client, status api.Status) error {
+			if realmName := m.State().Realm; status.Realm != realmName {
+				return fmt.Errorf("node %s belongs to realm %q, not %q", status.Node, status.Realm, realmName)
+			}
+			if canServe = status.CanServe(); !canServe {
 				return fmt.Errorf("node %s is not ready: %s", status.Node, status.Detail)
 			}
 			return use(ctx, realm, status)
 		})
-		if isReady {
+		if canServe {
+			m.isIsolated.Store(false)
 			return err
 		}
 		failures = append(failures, err)
+	}
+	if !m.isIsolated.Swap(true) {
+		notify.Signal(m.renewalDue)
 	}
 	return errors.Join(failures...)
 }
@@ -94,30 +92,41 @@ func (m *Machine) callNode(ctx context.Context, endpoint string, use func(contex
 
 // prepareNode writes the configuration of a node. Before its first start, it waits for the realm's members.
 func (m *Machine) prepareNode(ctx context.Context) error {
-	state := m.State()
-	switch {
-	case state.Role != api.MachineNode || len(state.Members) > 0:
+	if state := m.State(); state.Role != api.MachineNode || len(state.Members) > 0 {
 		return m.updateState(func(*State) {})
-	case len(state.Admission.Peers) == 0:
-		return m.updateState(func(state *State) { state.Members = []api.Member{state.Self} })
 	}
-	members := []api.Member{state.Self}
-	err := repeatUntilSuccess(ctx, "reach the realm", nil, func() error {
-		return m.callRealm(ctx, state.Admission.Peers, func(ctx context.Context, realm *client.Client, status api.Status) error {
-			for _, member := range status.Members {
-				// Two members cannot have one address, and this node has bound it.
-				if sharesAddress(member, state.Self) {
-					return errors.Join(realm.RemoveMember(ctx, member.Name), fmt.Errorf("member %s has this node's address", member.Name))
-				}
-			}
-			members = append(members, describeMembers(status)...)
-			return nil
-		})
+	var members []api.Member
+	err := repeatUntilSuccess(ctx, "reach the realm", nil, func() (err error) {
+		if members, err = m.fetchMembers(ctx); err != nil {
+			// The peers may have changed. Only this loop contacts them, so the node cannot join one during the request.
+			_, _ = m.renew(ctx, true)
+		}
+		return err
 	})
 	if err != nil {
 		return err
 	}
 	return m.updateState(func(state *State) { state.Members = members })
+}
+
+// fetchMembers returns the configured members of a node that has never started.
+func (m *Machine) fetchMembers(ctx context.Context) ([]api.Member, error) {
+	state := m.State()
+	members := []api.Member{state.Self}
+	if state.Admission.Initializes || len(state.Admission.Peers) == 0 && state.Admission.Generation == 0 {
+		return members, nil
+	}
+	err := m.callRealm(ctx, state.Admission.Peers, func(ctx context.Context, realm *client.Client, status api.Status) error {
+		for _, member := range status.Members {
+			// Two members cannot have one address, and this node has bound it.
+			if sharesAddress(member, state.Self) {
+				return errors.Join(realm.RemoveMember(ctx, member.Name), fmt.Errorf("member %s has this node's address", member.Name))
+			}
+		}
+		members = append(members, describeMembers(status)...)
+		return nil
+	})
+	return members, err
 }
 
 func sharesAddress(a, b api.Member) bool {
@@ -171,7 +180,15 @@ func (m *Machine) joinRealm(ctx context.Context) error {
 // saveMembers keeps the configuration of a node that has been removed, which would be invalid without its entry.
 func (m *Machine) saveMembers(_ context.Context, _ *client.Client, status api.Status) error {
 	state := m.State()
-	if _, isMember := findMember(status, state.Name); !isMember && state.Role == api.MachineNode || slices.Equal(state.Members, describeMembers(status)) {
+	if state.Admission.GetInitialNodeCount() > 0 && m.CheckVoters(func() []api.Member { return status.Members }) == nil {
+		if err := m.updateState(func(state *State) {
+			state.Admission = proto.CloneOf(state.Admission)
+			state.Admission.InitialNodeCount = nil
+		}); err != nil {
+			return err
+		}
+	}
+	if _, isMember := findMember(status, state.Name); !isMember && state.Role == api.MachineNode || slices.Equal(state.Members, state.applyMoves(describeMembers(status))) {
 		return nil
 	}
 	return m.updateState(func(state *State) { state.Members = describeMembers(status) })

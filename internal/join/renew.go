@@ -1,6 +1,7 @@
 package join
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"crypto/x509"
@@ -17,18 +18,25 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/auth/certs"
+	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/enrollment"
 	"github.com/kolvana/realmlog/internal/enrollment/enrollmentpb"
 )
 
-// runRenewals asks headquarters for changes until ctx is done: at the start, after a signal on due, and once per check interval.
+// maxSiteRequestInterval replaces a longer check interval while the machine waits for other nodes.
+const maxSiteRequestInterval = time.Minute
+
+// runRenewals asks headquarters for changes until ctx is done: at the start, after a signal on renewalDue, and once per check interval.
 // After a failure the delay doubles up to that interval, so a fleet whose links return does not call all at once.
-func (m *Machine) runRenewals(ctx context.Context, due <-chan struct{}) {
+func (m *Machine) runRenewals(ctx context.Context) {
 	for retryDelay := time.Second; ; {
 		delay := max(time.Duration(m.State().Settings.CheckIntervalMs)*time.Millisecond, time.Second)
 		isSettled, err := m.Renew(ctx)
 		if err != nil && ctx.Err() == nil {
 			slog.Warn("the certificate was not checked at headquarters; it stays in use", "error", err)
+		}
+		if err == nil && m.needsSite() {
+			isSettled, delay = false, min(delay, maxSiteRequestInterval)
 		}
 		if isSettled {
 			retryDelay = time.Second
@@ -39,14 +47,29 @@ func (m *Machine) runRenewals(ctx context.Context, due <-chan struct{}) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-due:
+		case <-m.renewalDue:
 		case <-time.After(delay/2 + rand.N(delay/2)):
 		}
 	}
 }
 
+// needsSite reports whether the machine cannot reach its realm, or refuses appends until that has more voters.
+func (m *Machine) needsSite() bool {
+	state := m.State()
+	return m.isIsolated.Load() || state.Role == api.MachineNode && state.Admission.GetInitialNodeCount() > 0 && !m.hasHadVoters.Load()
+}
+
 // Renew makes one request and installs its answer. The result isSettled is true if headquarters has recorded the machine's current state.
-func (m *Machine) Renew(ctx context.Context) (isSettled bool, _ error) {
+func (m *Machine) Renew(ctx context.Context) (isSettled bool, _ error) { return m.renew(ctx, false) }
+
+// renew takes enrollmentpb.SiteRequest.IsWaiting.
+func (m *Machine) renew(ctx context.Context, isWaiting bool) (isSettled bool, _ error) {
+	select {
+	case m.requestSlot <- struct{}{}:
+		defer func() { <-m.requestSlot }()
+	case <-ctx.Done():
+		return false, ctx.Err()
+	}
 	state := m.State()
 	roots, err := certs.ReadRoots(m.LocateFile(certs.CAFileName))
 	if err != nil {
@@ -59,47 +82,84 @@ func (m *Machine) Renew(ctx context.Context) (isSettled bool, _ error) {
 	// Headquarters replaces a damaged list.
 	encoded, _ := os.ReadFile(m.LocateFile(certs.RevocationsFileName))
 	revocations, _ := certs.ParseRevocations(encoded, roots...)
-	request := &enrollmentpb.RenewRequest{RevocationsDigest: enrollment.ComputeRevocationsDigest(encoded)}
+	request := &enrollmentpb.RenewRequest{RevocationsDigest: enrollment.ComputeRevocationsDigest(encoded), AcceptsIssuerError: true}
+	if isWaiting || m.needsSite() {
+		request.Site = &enrollmentpb.SiteRequest{IsWaiting: isWaiting, Generation: state.Admission.Generation}
+	}
 	if state.Role == api.MachineWorker {
 		jobChain, _ := certs.ReadRoots(m.LocateFile(JobCertificateFileName))
 		request.JobChain = certs.EncodeCertificates(jobChain...)
 	}
-	report := &enrollmentpb.Report{TrustedRoots: roots.ListFingerprints(), HasJoined: state.HasJoined}
-	reportHash := fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, chain[0].SerialNumber, report.TrustedRoots, report.HasJoined)))
+	report := &enrollmentpb.Report{TrustedRoots: roots.ListFingerprints(), HasJoined: state.HasJoined, Address: state.Self.GRPCAddress}
+	reportHash := fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, chain[0].SerialNumber, report.TrustedRoots, report.HasJoined, state.History)))
 	if reportHash != state.ReportHash {
 		request.Report = report
 	}
 	caller := enrollment.Caller{
-		Headquarters: state.Settings.Headquarters, Addresses: enrollment.ListAddresses(state.Settings),
+		Headquarters: state.Settings.Headquarters, Addresses: enrollment.ListAddresses(state.Settings), FallbackAddresses: state.FallbackAddresses,
 		SelectRoots: func([]*x509.Certificate) certs.Roots { return roots }, KeyPair: keyPair,
 		Revocations: revocations, HeadquartersRevocations: state.HeadquartersRevocations,
 	}
 	answer, err := caller.Call(ctx, func(net.IP) (*enrollmentpb.Request, error) {
 		return &enrollmentpb.Request{Kind: &enrollmentpb.Request_Renew{Renew: request}}, nil
 	})
-	if err != nil {
+	hasChanged := false
+	if err == nil {
+		hasChanged, err = m.installAnswer(roots, answer, reportHash, isWaiting)
+	} else if !errors.Is(err, enrollment.ErrRefused) && !enrollment.IsFinal(err) {
+		// The link of a cut-off site is reported otherwise.
 		return false, err
 	}
-	hasChanged, err := m.installFiles(roots, answer)
-	if err != nil {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.renewalProblem = ""; err != nil {
+		m.renewalProblem = err.Error()
+	}
+	return err == nil && !hasChanged && m.state.ReportHash == reportHash && m.state.History == state.History, err
+}
+
+// installAnswer reports whether the roots or the certificate have changed.
+func (m *Machine) installAnswer(roots certs.Roots, answer enrollment.Answer, reportHash string, isWaiting bool) (hasChanged bool, err error) {
+	if hasChanged, err = m.installFiles(roots, answer); err != nil {
 		return false, err
 	}
 	err = m.updateState(func(state *State) {
 		state.HeadquartersRevocations = enrollment.MergeRevocations(state.HeadquartersRevocations, answer.HeadquartersRevocations)
+		state.History = cmp.Or(answer.History, state.History)
 		if answer.IsReportRecorded {
 			state.ReportHash = reportHash
 		}
 	})
-	if err != nil {
-		return false, err
+	if err == nil && len(answer.Settings.GetAddresses()) > 0 {
+		err = m.installSettings(answer)
 	}
-	// Settings that this release cannot apply must not delay the rest.
-	if len(answer.Settings.GetAddresses()) > 0 && !proto.Equal(answer.Settings, state.Settings) {
-		if err := m.updateState(func(state *State) { state.Settings = answer.Settings }); err != nil {
-			return false, err
+	if answer.Site != nil {
+		needsRestart := false
+		siteErr := m.updateState(func(state *State) { needsRestart = state.applySite(answer.Site, isWaiting, m.isIsolated.Load()) })
+		if err = errors.Join(err, siteErr); siteErr == nil && needsRestart {
+			notify.Signal(m.restartDue)
 		}
 	}
-	return !hasChanged && m.State().ReportHash == reportHash, nil
+	if answer.IssuerError != "" {
+		err = errors.Join(err, errors.New(answer.IssuerError))
+	}
+	return hasChanged, err
+}
+
+// installSettings takes the addresses also from settings whose template this node cannot apply.
+func (m *Machine) installSettings(answer enrollment.Answer) error {
+	install := func(settings *enrollmentpb.Settings) error {
+		return m.updateState(func(state *State) {
+			state.setSettings(settings, answer.Address, state.Settings.Addresses, state.Settings.StandbyAddresses, state.FallbackAddresses)
+		})
+	}
+	err := install(answer.Settings)
+	if err != nil {
+		settings := proto.CloneOf(answer.Settings)
+		settings.NodeTemplate = m.State().Settings.NodeTemplate
+		_ = install(settings) // The first error is reported.
+	}
+	return err
 }
 
 // installFiles writes the certificates, roots and revocations of answer, if together they leave the machine with a valid

@@ -45,7 +45,7 @@ func (n *node) openDirectory() {
 func (n *node) connectDirectory() {
 	n.directory.SetRealm(directory.Realm{
 		ReadStream: service.AssumeCurrentHistory(n.service).ReadStream, Commit: n.store.CommitExportRecords,
-		Status: n.store.Consensus().Status, StatusChanged: n.store.Consensus().Changed, Now: n.store.Consensus().Now,
+		Status: n.store.Consensus().Status, StatusChanged: n.store.Consensus().Changed, Now: n.store.Consensus().Now, FindEnrolledTarget: n.findEnrolledTarget,
 		IsMirrored: func(realm string) bool {
 			_, isMirrored := n.store.Origin(realm)
 			return isMirrored

@@ -71,6 +71,8 @@ type Config struct {
 	ManagedBy string `yaml:"managed_by,omitempty"`
 	// UsersFile lists the clients and their grants. It requires TLS. Without it, only the realm's node certificates authenticate.
 	UsersFile string `yaml:"users_file,omitempty"`
+	// Supervisor is nil unless the node is enrolled.
+	Supervisor Supervisor `yaml:"-"`
 }
 
 // Listen has the addresses to bind. HTTP, GRPC and Peer default to the node's entry in Members.

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"go.yaml.in/yaml/v3"
 
@@ -53,6 +54,10 @@ func NewEnrolledConfig(identity Config, settings *enrollmentpb.Settings, overrid
 	}
 	if uplink := &config.Uplinks[slices.IndexFunc(config.Uplinks, isHeadquarters)]; uplink.Addresses == nil {
 		uplink.Addresses, uplink.StandbyAddresses = settings.Addresses, settings.StandbyAddresses
+	}
+	// One template serves all sites, so it may name this one among those to mirror.
+	for index, uplink := range config.Uplinks {
+		config.Uplinks[index].Mirrors = slices.DeleteFunc(uplink.Mirrors, func(origin string) bool { return origin == config.Realm })
 	}
 	config.ManagedBy = cmp.Or(config.ManagedBy, settings.Headquarters)
 	if config.Builds.TrustedRealms == nil {
@@ -108,6 +113,9 @@ func (l enrollmentLog) Commit(ctx context.Context, appends ...api.StreamAppend) 
 // openEnrollment requires the service, and must precede the first connection to the link port.
 func (n *node) openEnrollment() error {
 	config := n.config
+	if config.Supervisor != nil {
+		config.Supervisor.RecordStart()
+	}
 	if config.Enrollment == nil {
 		return nil
 	}
@@ -128,7 +136,7 @@ func (n *node) openEnrollment() error {
 			_, isMirrored := n.store.View().Origin(realm)
 			return isMirrored
 		},
-		ListHistories: n.listHistories, Revoke: n.revokeReplacedMachine, LoadRevocations: n.directory.LoadLog,
+		ListHistories: n.listHistories, FindLossPosition: n.findLossPosition, Revoke: n.revokeReplacedMachine, LoadRevocations: n.directory.LoadLog,
 	})
 	n.links.Security = n.authority.NodeSecurityWith(auth.AnonymousProtocol{Name: enrollment.ProtocolName, Serve: n.enrollment.ServeConn})
 	return nil
@@ -140,6 +148,27 @@ func (n *node) listHistories() (histories []api.HistoryID, _ error) {
 		histories = append(histories, incarnation.HistoryID())
 	}
 	return histories, err
+}
+
+func (n *node) findLossPosition() (api.Position, error) {
+	view := n.store.View()
+	lineage, lineageErr := view.Lineage(n.config.Realm)
+	ancestors, err := view.ListAncestors()
+	if err := cmp.Or(lineageErr, err); err != nil || len(lineage) == 0 {
+		return 0, err
+	}
+	index := len(lineage) - 1
+	for index > 0 && ancestors.IsWhole(lineage[index-1].HistoryID()) {
+		index--
+	}
+	return lineage[index].Parent.Position, nil
+}
+
+func (n *node) findEnrolledTarget(ctx context.Context, target auth.RevocationTarget) (name string, lastIssueTime time.Time, _ error) {
+	if n.enrollment == nil {
+		return "", time.Time{}, nil
+	}
+	return n.enrollment.FindRevocationTarget(ctx, target)
 }
 
 func (n *node) revokeReplacedMachine(ctx context.Context, realm, name string) error {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/enrollment/enrollmentpb"
 )
 
 const enrollingConfig = `
@@ -55,4 +56,12 @@ func TestInvalidEnrollmentIsRefusedAtHeadquarters(t *testing.T) {
 		_, err := loadEnrollingConfig(t, keys)
 		require.ErrorContains(t, err, expected, keys)
 	}
+}
+
+func TestTemplateMayNameTheEnrolledSiteAmongItsMirrors(t *testing.T) {
+	member := api.Member{Name: "a", GRPCAddress: "10.0.2.1:1", PeerAddress: "10.0.2.1:2", HTTPAddress: "10.0.2.1:3"}
+	settings := &enrollmentpb.Settings{Headquarters: "hq", Addresses: []string{"10.0.0.1:7403"}, NodeTemplate: "uplinks: [{realm: hq, mirrors: [site-02, site-03]}]"}
+	config, err := NewEnrolledConfig(Config{Realm: "site-02", Node: "a", Members: []api.Member{member}, DataDirectory: "data"}, settings, nil)
+	require.NoError(t, err)
+	require.Equal(t, []string{"site-03"}, config.Uplinks[0].Mirrors)
 }

@@ -27,7 +27,7 @@ func (s healthSource) MeasureNode() api.NodeHealth {
 	freeBytes, _ := s.store.FreeBytes()
 	droppedBits := max(bits.Len64(freeBytes)-freeBytesPrecision, 0)
 	return api.NodeHealth{
-		Release: s.options.Release, StartedAt: s.startedAt, CertificateExpiry: s.authority.CertificateExpiry(),
+		Release: s.options.Release, StartedAt: s.startedAt, CertificateExpiry: s.findCertificateExpiry(), Problems: s.listProblems(),
 		DiskFreeBytes: freeBytes >> droppedBits << droppedBits, DiskFull: s.store.DiskFull(), DiskSlow: status.MeanSyncLatency > slowSyncLatency,
 		Damaged: status.Damaged || s.store.DamagedRanges() > 0 || s.store.DiscardedAppends() > 0,
 	}

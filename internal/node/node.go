@@ -72,6 +72,10 @@ type node struct {
 	chunks         api.OutputChunks
 	maintenance    api.Maintenance
 	administration api.Administration
+
+	// fileConfig is config before Config.ForRealm.
+	fileConfig       Config
+	certificateCheck certificateCheck
 }
 
 // Run serves until ctx is done, and then transfers leadership before it stops.
@@ -84,7 +88,7 @@ func Run(ctx context.Context, config Config, options Options) error {
 		if err != nil {
 			return err
 		}
-		n := &node{config: served, roles: config.describeRoles(), isContinued: isContinued, options: options, environment: environment, previousClock: previousClock}
+		n := &node{config: served, fileConfig: config, roles: config.describeRoles(), isContinued: isContinued, options: options, environment: environment, previousClock: previousClock}
 		if err = n.serveRealm(ctx); !errors.Is(err, store.ErrRoleChanged) && !errors.Is(err, store.ErrRecovering) {
 			return err
 		}
@@ -138,7 +142,7 @@ func (n *node) openComponents() (err error) {
 		return err
 	}
 	n.store, err = store.Open(store.Config{
-		RetentionPolicy: model.RetentionPolicy{}, Priority: config.Priority,
+		RetentionPolicy: model.RetentionPolicy{}, Priority: config.Priority, CheckAppend: n.checkVoters,
 		Archive: archive, Retention: config.Retention, HasNoUplink: len(config.Uplinks) == 0,
 		FS: &n.environment.disk, Directory: config.DataDirectory, Now: n.environment.now,
 		Realm: config.Realm, Node: config.Node, Members: config.Members, Roles: n.roles, Network: peers,
@@ -158,7 +162,7 @@ func (n *node) openComponents() (err error) {
 		Realm:  config.Realm, Node: config.Node, Store: n.store, Budget: n.budget, Peers: peers, Links: n.links,
 		FS: &n.environment.disk, Directory: config.DataDirectory,
 		AcceptsLinks: n.listeners.link != nil, Uplinks: config.Uplinks, Relays: config.Relays, Exports: config.Exports,
-		Failover: config.describeFailover(), Notary: n.authority, Records: n.directory,
+		Failover: config.describeFailover(), FindCurrentUplink: n.findCurrentUplink, Notary: n.authority, Records: n.directory,
 		MinPlacedEvents: config.MinPlacedEvents, AuthorizeForwarded: config.resolveRemoteAppends().Authorize,
 		ServeChunk: func(ctx context.Context, remote string, request []byte) []byte {
 			return n.chunkStore.ServeLink(ctx, remote, request)
@@ -169,7 +173,7 @@ func (n *node) openComponents() (err error) {
 		return errors.Join(err, n.store.Close())
 	}
 	n.store.SetCopySearch(n.shipper.SearchCopies)
-	n.service = service.New(service.Config{Store: n.store, Consensus: n.store.Consensus(), Shipper: n.shipper, Release: n.options.Release})
+	n.service = service.New(service.Config{Store: n.store, Consensus: n.store.Consensus(), Shipper: n.shipper, Release: n.options.Release, ListProblems: n.listProblems})
 	n.openChunkStore(peers)
 	n.orchestrator = orchestrator.New(orchestrator.Config{
 		Store: service.AssumeCurrentHistory(n.service), Realm: config.Realm, Node: config.Node,
@@ -208,6 +212,9 @@ func (n *node) listComponents() []func(context.Context) error {
 	components := []func(context.Context) error{
 		n.authority.Run, n.directory.Run, n.audit.Run, n.store.Run, n.shipper.Run, n.orchestrator.Run, n.chunkStore.Run, n.serveGRPC, n.serveHTTP, n.releaseMemoryWhenIdle, n.limitSocketBuffers,
 		func(ctx context.Context) error { return n.peers.Serve(ctx, n.listeners.peer) },
+	}
+	if n.authority.RequiresCredentials() {
+		components = append(components, n.stopRevokedWorkers)
 	}
 	if n.listeners.mqtt != nil {
 		components = append(components, n.serveMQTT)

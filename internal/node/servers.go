@@ -33,6 +33,7 @@ func (n *node) connectAPIs() {
 		n.backend, n.builds = standbyBackend{n.backend, n.config.Realm, newRefusal}, standbyBuilds{n.builds, newRefusal}
 	}
 	if n.authority.RequiresCredentials() {
+		n.maintenance = checkedPromotion{n.maintenance, n}
 		n.backend, n.builds, n.maintenance = auditing.NewBackend(n.backend, n.audit), auditing.NewBuilds(n.builds, n.audit), auditing.NewMaintenance(n.maintenance, n.audit)
 		n.chunks = access.NewOutputChunks(n.chunks, n.service, n.config.Realm)
 		n.administration = access.NewAdministration(auditing.NewAdministration(n.administration, n.audit))
@@ -71,7 +72,7 @@ func (n *node) serveHTTP(ctx context.Context) error {
 		Realm: n.config.Realm, RequiresCredentials: n.authority.RequiresCredentials(), Store: n.backend, Builds: n.builds, ReadLocalHealth: n.shipper.ReadLocalHealth,
 	})
 	routes["GET /metrics"] = metrics.NewHandler(metrics.Sources{
-		Store: n.store, Budget: n.budget, Service: n.service, Orchestrator: n.orchestrator, Appends: n.appendMeter, Replays: n.replayMeter, CertificateExpiry: n.authority.CertificateExpiry,
+		Store: n.store, Budget: n.budget, Service: n.service, Orchestrator: n.orchestrator, Appends: n.appendMeter, Replays: n.replayMeter, CertificateExpiry: n.findCertificateExpiry,
 		CountLinkEvents: n.shipper.CountLinkEvents,
 	})
 	if n.options.FaultInjection {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
@@ -44,22 +45,31 @@ type coordinator struct {
 // uplinkDialer dials one data centre of uplink, so that the addresses of a lost one do not delay the other.
 type uplinkDialer struct {
 	*plan.Dialer
-	uplink *Uplink
+	uplink    *Uplink
+	isStandby bool
+	addresses []string
 }
 
 func newCoordinator(s *Shipper) *coordinator {
 	c := &coordinator{Shipper: s, pacer: plan.NewPacer(), startedAt: time.Now()}
 	c.follower.Shipper = s
 	c.builder = replica.ViewBuilder{Reporter: c, Policy: &s.policy}
-	for index, uplink := range s.config.Uplinks {
-		for _, addresses := range [][]string{uplink.Addresses, uplink.StandbyAddresses} {
-			if len(addresses) > 0 {
-				dialer := plan.NewDialer(addresses, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
-				c.dialers = append(c.dialers, uplinkDialer{Dialer: dialer, uplink: &s.config.Uplinks[index]})
-			}
-		}
+	for index := range s.config.Uplinks {
+		c.dialers = append(c.dialers, uplinkDialer{uplink: &s.config.Uplinks[index]}, uplinkDialer{uplink: &s.config.Uplinks[index], isStandby: true})
 	}
 	return c
+}
+
+// updateDialer reports whether dialer has an address.
+func (c *coordinator) updateDialer(dialer *uplinkDialer) bool {
+	addresses, standbyAddresses := c.findUplinkAddresses(dialer.uplink)
+	if dialer.isStandby {
+		addresses = standbyAddresses
+	}
+	if len(addresses) > 0 && !slices.Equal(addresses, dialer.addresses) {
+		dialer.Dialer, dialer.addresses = plan.NewDialer(addresses, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))), addresses
+	}
+	return len(addresses) > 0
 }
 
 func (c *coordinator) run(ctx context.Context) {
@@ -190,7 +200,11 @@ func (c *coordinator) publishReport(now time.Time, view *plan.View, leader strin
 
 // dialUplinks starts the attempts that are due, and returns the earlier of next and the next attempt.
 func (c *coordinator) dialUplinks(ctx context.Context, now time.Time, view *plan.View, next time.Time) time.Time {
-	for _, dialer := range c.dialers {
+	for index := range c.dialers {
+		dialer := &c.dialers[index]
+		if !c.updateDialer(dialer) {
+			continue
+		}
 		uplink := dialer.uplink
 		address, due := dialer.Step(now, view.NeedsLink(uplink.Realm))
 		if address != "" {

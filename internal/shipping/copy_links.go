@@ -23,7 +23,8 @@ func (c *copySearch) dialUplinks(dialers *sync.WaitGroup) {
 		if c.isIgnored(uplink.Realm) && !c.NeedsClock {
 			continue
 		}
-		for _, address := range uplink.Addresses {
+		addresses, _ := c.shipper.findUplinkAddresses(&uplink)
+		for _, address := range addresses {
 			dialers.Go(func() { c.keepDialing(&uplink, address) })
 		}
 	}

@@ -115,7 +115,7 @@ func (h *linkHandler) addOfferedOrigins(carried *link.Link) {
 
 func (h *linkHandler) HandleMove(carried *link.Link, node string) {
 	uplink := h.policy.FindUplink(carried.ID.Realm)
-	for _, address := range h.links.findAddressBook(uplink.Realm).TakeMoveAddresses(node, slices.Concat(uplink.Addresses, uplink.StandbyAddresses)) {
+	for _, address := range h.links.findAddressBook(uplink.Realm).TakeMoveAddresses(node, slices.Concat(h.links.shipper.findUplinkAddresses(uplink))) {
 		h.tasks.Go(func() {
 			h.links.dialLink(h.ctx, dialRequest{uplink: uplink, address: address, replaced: carried, node: node})
 		})

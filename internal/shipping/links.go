@@ -107,7 +107,8 @@ func (l *linkSet) dialLink(ctx context.Context, request dialRequest) {
 	if adopted := l.adoptAttempt(attempt, request); adopted != nil {
 		l.warnedAt.Delete(realm)
 		l.findAddressBook(realm).RecordLink(adopted.Remote.Node, request.address)
-		if len(request.uplink.StandbyAddresses) > 0 || len(adopted.Claim.Proof) > 0 {
+		// An enrolled node can get a standby later.
+		if len(request.uplink.StandbyAddresses) > 0 || l.shipper.findCurrentUplink(realm) != nil || len(adopted.Claim.Proof) > 0 {
 			l.shipper.tasks.Go(func() { l.shipper.probeOtherDataCentre(ctx, adopted, request) })
 		}
 		l.runLink(ctx, adopted)

@@ -136,14 +136,14 @@ func (s *Shipper) checkClaim(ctx context.Context, request dialRequest, claim lin
 // probeOtherDataCentre runs while this node has the link carried, the result of request. The other end may have
 // been superseded without knowing it, or may be the successor of one that has, unless it is linked to its standby.
 func (s *Shipper) probeOtherDataCentre(ctx context.Context, carried *link.Link, request dialRequest) {
-	uplink, addresses := request.uplink, request.uplink.StandbyAddresses
-	if slices.Contains(addresses, request.address) {
-		addresses = uplink.Addresses
-	}
-	interval := siteProbeInterval
+	uplink, interval := request.uplink, siteProbeInterval
 	for index := rand.Int(); notify.Sleep(ctx, interval) == nil && !carried.IsRetired(); index++ {
 		// The commit of the link's claim may have failed, and no fork is followed without it.
 		s.learnPromotion(ctx, uplink.Realm, carried.Claim)
+		primaryAddresses, addresses := s.findUplinkAddresses(uplink)
+		if slices.Contains(addresses, request.address) {
+			addresses = primaryAddresses
+		}
 		advertisement := carried.Advertisement()
 		if len(addresses) == 0 || advertisement == nil || advertisement.IsStandbyLinked && !carried.IsSuspect() {
 			continue

@@ -47,6 +47,8 @@ type Config struct {
 	Relays       []Relay
 	Exports      api.PrefixRules
 	Failover     plan.Failover
+	// FindCurrentUplink, if set, returns one of Uplinks with the addresses that it has now, or nil if those are unchanged.
+	FindCurrentUplink func(realm string) *Uplink
 	// Notary is required with Failover, and with an uplink that has it.
 	Notary Notary
 	// Records, if set, is exchanged with peers and over links.

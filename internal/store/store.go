@@ -67,6 +67,8 @@ type Config struct {
 	Priority priority.Rules
 	// MinFreeBytes is the free disk space below which appends are refused. Default: 256 MiB.
 	MinFreeBytes uint64
+	// CheckAppend, unless nil, can refuse each append of AppendAll.
+	CheckAppend func() error
 	// ReadTimeout bounds the wait of a read for mirrored events or a repair. Default: 5 s.
 	ReadTimeout time.Duration
 	// ScrubInterval is the shortest pause between two passes of the scrubber. Default: 1 min.
@@ -303,7 +305,14 @@ func (s *Store) Append(appends []api.StreamAppend, done api.AppendCallback) {
 func (s *Store) AppendAll(requests []event.AppendRequest, done event.OutcomeHandler) {
 	requests = event.FilterRequests(requests, done, func(appends []api.StreamAppend) error { return machine.ValidateAppend(s.config.Realm, appends) })
 	requests = slices.DeleteFunc(requests, func(request event.AppendRequest) bool { return s.refuseByAppliedState(request, done) })
-	requests = event.FilterRequests(requests, done, func([]api.StreamAppend) error { return s.reserve.CheckAdmission() })
+	requests = event.FilterRequests(requests, done, func([]api.StreamAppend) error {
+		if s.config.CheckAppend != nil {
+			if err := s.config.CheckAppend(); err != nil {
+				return err
+			}
+		}
+		return s.reserve.CheckAdmission()
+	})
 	if len(requests) > 0 {
 		s.consensus.Propose(machine.NewAppendProposals(requests, done)...)
 	}

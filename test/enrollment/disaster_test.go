@@ -17,9 +17,9 @@ import (
 func TestEnrollmentContinuesAfterAPromotionAndRestoresALostSite(t *testing.T) {
 	f := startHeadquarters(t, harness.Shape{HQNodes: 1, HasStandby: true})
 	f.delegate(fleet.Standby)
-	token := f.invite("--nodes", "2")
-	nodes := []*machine{f.startNewNode(token)}
+	nodes := []*machine{f.startNewNode(f.invite("--nodes", "1"))}
 	f.waitForMachines(1)
+	token := f.invite("--nodes", "1")
 	running := f.startLoad(f.connect(nodes...))
 	f.waitForReplay(running)
 	f.WaitForMirror(fleet.Standby, fleet.HQ)
@@ -28,7 +28,9 @@ func TestEnrollmentContinuesAfterAPromotionAndRestoresALostSite(t *testing.T) {
 	f.runUntilSuccess(fleet.Standby, "promote", "--yes")
 	f.headquarters = f.NewClient(fleet.Standby)
 	f.waitForReplay(running)
-	// The token is from the lost headquarters, and has one place left.
+	// The lost headquarters may have canceled the token, or admitted a machine with it.
+	f.requireRefusal(f.startNewNode(token), "restored or promoted")
+	token = f.runUntilSuccess(fleet.Standby, "site", "invite", site, "--nodes", "1")
 	nodes = append(nodes, f.startNewNode(token))
 	before := f.waitForMachines(2)
 	f.requireRefusal(f.startNewNode(token), "admits no further node")

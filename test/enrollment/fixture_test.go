@@ -2,6 +2,7 @@
 package enrollment_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"path/filepath"
@@ -76,6 +77,8 @@ type machine struct {
 	directory string
 	// firstPort is 0 for a worker.
 	firstPort int
+	// host defaults to 127.0.0.1.
+	host string
 }
 
 func (f fixture) startNode(token string, firstPort int) *machine {
@@ -110,14 +113,19 @@ func (m *machine) kill() {
 	m.WaitForExit()
 }
 
-func (m *machine) formatEndpoint() string { return "127.0.0.1:" + strconv.Itoa(m.firstPort) }
+func (m *machine) formatEndpoint() string {
+	return cmp.Or(m.host, "127.0.0.1") + ":" + strconv.Itoa(m.firstPort)
+}
 
 // connect returns a client with the certificate of the first node, which is an admin's.
 func (f fixture) connect(nodes ...*machine) *client.Client {
+	return f.connectWith(client.Config{}, nodes...)
+}
+
+func (f fixture) connectWith(config client.Config, nodes ...*machine) *client.Client {
 	locateFile := func(name string) string { return filepath.Join(nodes[0].directory, name) }
 	credentials, err := login.Load(login.Settings{CA: locateFile("ca.crt"), Identity: login.Identity{Certificate: locateFile("machine.crt")}})
 	require.NoError(f.t, err)
-	var config client.Config
 	for _, node := range nodes {
 		config.Endpoints = append(config.Endpoints, node.formatEndpoint())
 	}

@@ -27,8 +27,8 @@ func formatNameRevocation(name string, revokedAt time.Time) *big.Int {
 	return new(big.Int).SetBytes(binary.BigEndian.AppendUint64(computeNamePrefix(name), uint64(revokedAt.UnixNano())))
 }
 
-// findRevocationTime returns the time of the latest name revocation that covers subject, or the zero time.
-func (r Revocations) findRevocationTime(subject Subject) (latest time.Time) {
+// FindRevocationTime returns the time of the latest name revocation that covers subject, or the zero time.
+func (r Revocations) FindRevocationTime(subject Subject) (latest time.Time) {
 	for _, name := range []string{subject.Realm, subject.Realm + "/" + subject.Name} {
 		prefix := computeNamePrefix(name)
 		for _, list := range r {

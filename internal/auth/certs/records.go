@@ -82,7 +82,7 @@ func NewSerialRecord(subject Subject, serial string) (Record, error) {
 // FindRevocationTime returns the issue time up to which the list revokes the name of subject, or the zero time.
 func (i *Issuer) FindRevocationTime(subject Subject) (time.Time, error) {
 	revocations, err := ReadRevocations(i.revocationsPath(), i.roots...)
-	return revocations.findRevocationTime(subject), err
+	return revocations.FindRevocationTime(subject), err
 }
 
 // RevokeUntil is Revoke for the certificates of names that were issued up to lastIssueTime.

@@ -106,7 +106,7 @@ func (r Revocations) listSerials() (serials []string) {
 func (r Revocations) CheckCertificate(certificate *x509.Certificate) error {
 	// A certificate without a valid subject has no name revocation.
 	subject, _ := ParseSubject(certificate)
-	if r.hasSerial(certificate.SerialNumber) || !ParseIssueTime(certificate).After(r.findRevocationTime(subject)) {
+	if r.hasSerial(certificate.SerialNumber) || !ParseIssueTime(certificate).After(r.FindRevocationTime(subject)) {
 		return NewRevokedError(certificate)
 	}
 	return nil

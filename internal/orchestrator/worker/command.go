@@ -78,6 +78,9 @@ func (e *execution) buildEnvironment(files *workspace) map[string]string {
 		"REALMLOG_OUTPUT":    files.resolvePath(outputFileName),
 		"REALMLOG_RESULT":    files.resolvePath(resultFileName),
 	})
+	if e.ListEndpoints != nil {
+		variables["REALMLOG_ENDPOINT"] = strings.Join(e.ListEndpoints(), ",")
+	}
 	if files.hasManifest() {
 		variables["REALMLOG_INPUT_MANIFEST"] = files.resolvePath(manifestFileName)
 	}

@@ -48,6 +48,8 @@ type Config struct {
 	Labels []string
 	// Endpoint is the REALMLOG_ENDPOINT of jobs.
 	Endpoint string
+	// ListEndpoints, if set, replaces Endpoint with the current nodes.
+	ListEndpoints func() []string
 	// HTTPEndpoint is their REALMLOG_HTTP_ENDPOINT. The default is a serving node's address with HTTPScheme.
 	HTTPEndpoint, HTTPScheme string
 	// InheritedVariables names variables that every job inherits, beyond those that only describe the system.

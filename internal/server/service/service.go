@@ -79,6 +79,8 @@ type Config struct {
 	Consensus Consensus
 	Shipper   Shipper
 	Release   string
+	// ListProblems, if set, returns api.Status.Problems.
+	ListProblems func() []api.HealthProblem
 }
 
 // Service is the in-process Backend of a node.

@@ -25,6 +25,9 @@ func (s *Service) ReadStatus(_ context.Context, request api.StatusRequest) (api.
 	status := s.config.Store.Status()
 	status.Release, status.Members = s.config.Release, ensureNonNil(status.Members)
 	s.config.Shipper.SetReachability(status.Members)
+	if s.config.ListProblems != nil {
+		status.Problems = s.config.ListProblems()
+	}
 	if request.Brief {
 		return status, nil
 	}

@@ -3,6 +3,7 @@ package health
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -16,6 +17,17 @@ const (
 	TransferFailing  = "transfer_failing"
 	RetentionBlocked = "retention_blocked"
 )
+
+// These are the only kinds of problem that Evaluate takes from the Problems of a node.
+const (
+	AwaitingNodes              = "awaiting_nodes"
+	RenewalFailing             = "renewal_failing"
+	SettingsNotApplied         = "settings_not_applied"
+	IssuerInvalid              = "issuer_invalid"
+	FailoverCertificateInvalid = "failover_certificate_invalid"
+)
+
+var nodeProblemKinds = []string{AwaitingNodes, RenewalFailing, SettingsNotApplied, IssuerInvalid, FailoverCertificateInvalid}
 
 // nodeCheck describes the nodes for which fails is true.
 type nodeCheck struct {
@@ -61,6 +73,14 @@ func Evaluate(report api.RealmHealth, now time.Time) *api.RealmHealth {
 			}
 		}
 		addProblem(len(names) > 0, check.kind, "%s: %s", check.description, strings.Join(names, ", "))
+	}
+	// The nodes of a realm often have the same problem, so only the first of each kind is named.
+	isNamed := map[string]bool{}
+	for _, node := range report.Nodes {
+		for _, problem := range node.Problems {
+			addProblem(slices.Contains(nodeProblemKinds, problem.Kind) && !isNamed[problem.Kind], problem.Kind, "%s: %s", node.Name, problem.Message)
+			isNamed[problem.Kind] = true
+		}
 	}
 	for _, problem := range reported {
 		addProblem(problem.Kind == TransferFailing || problem.Kind == RetentionBlocked, problem.Kind, "%s", problem.Message)

@@ -1,0 +1,119 @@
+package enrollment
+
+import (
+	"context"
+	"slices"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/auth/certs"
+	"github.com/kolvana/realmlog/internal/enrollment/enrollmentpb"
+)
+
+// One node bootstraps a new realm, and the others add themselves. The realm accepts no append until it has enough voters.
+//
+// If that node is replaced before any has joined, another takes its place. It does so only after every remaining node
+// has stated that it has never started and no longer contacts the replaced one. So no node can join two realms.
+
+// CountInitialVoters returns the fewest voters whose majority is also one of nodeCount nodes.
+func CountInitialVoters(nodeCount uint32) int { return int(nodeCount / 2 * 2) }
+
+// awaitInvitedNodes requires that the first node of used has just taken its place.
+func (s *site) awaitInvitedNodes(used *invitation) {
+	count := uint32(used.Remaining[api.MachineNode] + 1)
+	if s.InitialNodeCount == nil || *s.InitialNodeCount < count {
+		s.InitialNodeCount = &count
+	}
+}
+
+func (s *site) countNodes(matches func(machine) bool) (count int) {
+	for _, candidate := range s.Machines {
+		if candidate.Role == api.MachineNode && !candidate.IsGone && matches(candidate) {
+			count++
+		}
+	}
+	return count
+}
+
+func (s *site) countJoinedNodes() int {
+	return s.countNodes(func(candidate machine) bool { return candidate.HasJoined })
+}
+
+// finishFormation lets a realm that has had its voters shrink later.
+func (s *site) finishFormation() {
+	voterCount := s.countNodes(func(candidate machine) bool { return candidate.HasJoined && !s.isReplaced(candidate.Name) })
+	if s.InitialNodeCount != nil && voterCount >= CountInitialVoters(*s.InitialNodeCount) {
+		s.InitialNodeCount = new(uint32(0))
+	}
+}
+
+// awaitOnlyEnrolledNodes follows the cancellation of the invitations.
+func (s *site) awaitOnlyEnrolledNodes() {
+	count := uint32(s.countNodes(func(candidate machine) bool { return !s.isReplaced(candidate.Name) }))
+	if count > 0 && (s.InitialNodeCount == nil || *s.InitialNodeCount > count) {
+		s.InitialNodeCount = &count
+		s.finishFormation()
+	}
+}
+
+func (s *site) isReplaced(name string) bool {
+	return s.findMachine(func(other machine) bool { return slices.Contains(other.Replaces, name) }) != nil
+}
+
+// isUnstarted reports whether headquarters has no sign that the realm has ever run.
+func (s *site) isUnstarted(isMirrored bool) bool { return !isMirrored && s.countJoinedNodes() == 0 }
+
+// replaceInitializer records that waiting has never started, and has saved generation. It requires isUnstarted.
+func (s *site) replaceInitializer(waiting *machine, generation uint32) {
+	if s.isReplaced(s.Initializer) {
+		s.Initializer, s.Generation = "", s.Generation+1
+	}
+	if s.Initializer != "" || s.Generation == 0 || generation != s.Generation || s.isReplaced(waiting.Name) {
+		return
+	}
+	waiting.Generation = generation
+	if s.countNodes(func(other machine) bool { return other.Generation != generation && !s.isReplaced(other.Name) }) > 0 {
+		return
+	}
+	s.Initializer = waiting.Name
+	for index, other := range s.Machines {
+		s.Machines[index].IsGone = other.IsGone || other.Role == api.MachineNode && s.isReplaced(other.Name)
+	}
+}
+
+func (s *site) describeAdmission(admitted *machine, peers []string, isMirrored bool) *enrollmentpb.Admission {
+	admission := &enrollmentpb.Admission{Name: admitted.Name, Replaces: admitted.Replaces, InitialNodeCount: s.InitialNodeCount}
+	if admission.Initializes = s.Initializer == admitted.Name && s.isUnstarted(isMirrored); !admission.Initializes && !admitted.isRestorePending() {
+		admission.Peers = peers
+	}
+	return admission
+}
+
+// describeSite answers the SiteRequest of the machine with subject and keyHash.
+func (s *Service) describeSite(ctx context.Context, subject certs.Subject, keyHash string, request *enrollmentpb.SiteRequest) (described *enrollmentpb.Site, _ error) {
+	err := s.updateSite(ctx, subject.Realm, func(record *site) ([]api.StreamAppend, error) {
+		requester, err := record.findByKey(subject.Name, keyHash)
+		if err != nil {
+			return nil, err
+		}
+		isMirrored := s.config.IsMirrored(record.Realm)
+		if request.IsWaiting && requester.Role == api.MachineNode && record.isUnstarted(isMirrored) {
+			record.replaceInitializer(requester, request.Generation)
+		}
+		omitsReplaced := record.Generation > 0 && record.isUnstarted(isMirrored)
+		described = &enrollmentpb.Site{NodeAddresses: map[string]string{}}
+		var peers []string
+		for _, other := range record.Machines {
+			if other.Role == api.MachineNode && !other.IsGone && other.Name != subject.Name && !(omitsReplaced && record.isReplaced(other.Name)) {
+				described.NodeAddresses[other.Name], peers = other.Address, append(peers, other.Address)
+			}
+		}
+		if described.Admission = record.describeAdmission(requester, peers, isMirrored); omitsReplaced {
+			described.Admission.Generation = record.Generation
+		}
+		return nil, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return described, nil
+}
