@@ -115,6 +115,7 @@ Hashes from between eaad2ed and 4e80d14, and from between 95c02e4 and 4250d2a, n
 | [node-budget](node-budget.md) | How does one budget bound the memory for all clients? |
 | [import-identity](import-identity.md) | Who names the events of an import? |
 | [mqtt-ingestion](mqtt-ingestion.md) | How do devices resend to any node without a loss or a duplicate? |
+| [mqtt-sessions](mqtt-sessions.md) | How does a session have one connection, and what does that cost? |
 
 ## Reads
 
