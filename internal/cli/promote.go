@@ -36,7 +36,7 @@ func newPromoteCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.BoolVar(&request.DryRun, "dry-run", false, "print the plan and change nothing")
 	flags.BoolVar(&request.Planned, "planned", false, "fail unless headquarters hands over every event")
-	flags.BoolVar(&request.Force, "force", false, "do not wait for a linked headquarters to hand over")
+	flags.BoolVar(&request.Force, "force", false, "do not wait for a linked headquarters to hand over; at a fenced one, cancel the planned switch")
 	command.MarkFlagsMutuallyExclusive("planned", "force")
 	addConfirmationFlag(command)
 	return command
@@ -53,6 +53,9 @@ func runPromotion(command *cobra.Command, request api.PromoteRequest) error {
 	result, err := promote(command.Context(), api.PromoteRequest{Planned: request.Planned, Force: request.Force, DryRun: true})
 	if err != nil {
 		return err
+	}
+	if request.Force && result.IsLossless && !result.IsComplete {
+		return cancelPlannedSwitch(command, request, result, promote)
 	}
 	verb := "would promote"
 	if result.IsComplete {
@@ -80,6 +83,22 @@ func runPromotion(command *cobra.Command, request api.PromoteRequest) error {
 		}
 	}
 	return printResult(command, result, func(output io.Writer) { fmt.Fprintln(output, verb, describePromotion(result)) })
+}
+
+// cancelPlannedSwitch continues runPromotion at a headquarters that a planned switch has left fenced. The parameter result is that of the dry run.
+func cancelPlannedSwitch(command *cobra.Command, request api.PromoteRequest, result api.Promotion, promote func(context.Context, api.PromoteRequest) (api.Promotion, error)) (err error) {
+	verb := "would cancel"
+	description := fmt.Sprintf("the planned switch, and continue realm %s here at position %d; a standby that has been promoted after all fences it again", result.Realm, result.ParentPosition)
+	if !request.DryRun {
+		verb = "canceled"
+		if err = requireConfirmation(command, "cancel "+description); err == nil {
+			result, err = promote(command.Context(), request)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return printResult(command, result, func(output io.Writer) { fmt.Fprintln(output, verb, description) })
 }
 
 // callWithNewClient is for nodes that may have changed their realm, because a client keeps to that of its first answer.

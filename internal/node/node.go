@@ -194,8 +194,14 @@ func (n *node) openComponents() (err error) {
 }
 
 func (n *node) readLeadership() (isLeader bool, changed <-chan struct{}) {
+	if n.store.IsSuperseded() {
+		// The cancel of a planned switch changes no state of Raft.
+		expired := make(chan struct{})
+		time.AfterFunc(time.Second, func() { close(expired) })
+		return false, expired
+	}
 	changed = n.store.Consensus().Changed()
-	return n.store.Consensus().Status().State == api.StateLeader && !n.store.IsSuperseded(), changed
+	return n.store.Consensus().Status().State == api.StateLeader, changed
 }
 
 func (n *node) releaseMemoryWhenIdle(ctx context.Context) error {

@@ -73,6 +73,8 @@ func (s *Store) Promote(ctx context.Context, request api.PromoteRequest, primary
 	switch {
 	case request.Force && request.Planned:
 		return api.Promotion{}, api.Errorf(api.CodeInvalidArgument, "force and planned exclude each other")
+	case request.Force && s.machine.View().IsHandoverPending():
+		return s.cancelHandover(ctx, request.DryRun)
 	case s.config.Realm == roles.Primary:
 		return s.describeCompletedPromotion(ctx)
 	case s.config.Realm != roles.Standby:
@@ -146,9 +148,24 @@ func (s *Store) planPromotion(ctx context.Context, change *machine.RoleChange, i
 	return planned, err
 }
 
+// cancelHandover lets a fenced primary continue its history. A standby that has been promoted after all fences it again.
+func (s *Store) cancelHandover(ctx context.Context, isDryRun bool) (api.Promotion, error) {
+	view := s.machine.View()
+	resumed := api.Promotion{Realm: s.config.Realm, ParentPosition: view.Position(), ParentTime: view.CommitTime(), IsLossless: true, IsComplete: !isDryRun}
+	resumed.Logs = []api.RestoredLog{{Name: s.config.Realm, Position: view.Position(), Source: "realm " + s.config.Realm}}
+	if isDryRun {
+		return resumed, view.CheckCommandFormat(machine.EncodeHandoverCancel())
+	}
+	slog.Warn("canceling the planned switch that has fenced this data centre")
+	return resumed, s.commit(ctx, machine.EncodeHandoverCancel())
+}
+
 // describeCompletedPromotion makes a repeated request succeed.
 func (s *Store) describeCompletedPromotion(ctx context.Context) (completed api.Promotion, err error) {
 	err = s.readOnce(AllowFencedReads(ctx), false, func(view *machine.View) (err error) {
+		if view.IsHandoverPending() {
+			return api.Errorf(api.CodeFailedPrecondition, "a planned switch has fenced this data centre; repeat it at the standby, or if that is lost, pass --force to serve realm %q here again", s.config.Realm)
+		}
 		if !view.HasChangedRole() || view.CheckNotSuperseded() != nil {
 			return api.Errorf(api.CodeFailedPrecondition, "node %s belongs to realm %q; send the request to a node of its standby, realm %q", s.config.Node, s.config.Realm, s.config.Roles.Standby)
 		}

@@ -273,6 +273,8 @@ func (b *batch) evaluateCommand(command []byte, result *outcome) error {
 		b.applyPromotion(reader.Text(), reader.Uvarint(), readPromotion(reader))
 	case commandSupersession:
 		b.applySupersession(reader.Text(), ReadLineage(reader))
+	case commandHandoverCancel:
+		result.refusal = b.applyHandoverCancel()
 	case commandRoleChange, commandHandover:
 		result.refusal = b.evaluateRoleChange(command[0], reader)
 	case commandMirrorSkip:

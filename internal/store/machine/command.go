@@ -39,6 +39,7 @@ const (
 	commandSupersession
 	commandRoleChange
 	commandHandover
+	commandHandoverCancel
 )
 
 func isAppendCommand(command []byte) bool {

@@ -146,6 +146,22 @@ func (b *batch) applySupersession(realm string, successor Lineage) {
 	}
 }
 
+// IsHandoverPending reports whether a planned switch has fenced the realm, and no promotion is known.
+func (v *View) IsHandoverPending() bool {
+	return v.state.supersession != nil && len(v.state.supersession.Successor) == 0
+}
+
+// EncodeHandoverCancel returns the command that removes the fence if IsHandoverPending. It needs format.V4.
+func EncodeHandoverCancel() []byte { return []byte{commandHandoverCancel} }
+
+func (b *batch) applyHandoverCancel() error {
+	if known := b.state.supersession; known != nil && len(known.Successor) > 0 {
+		return api.Errorf(api.CodeFailedPrecondition, "the other data centre serves realm %q, so this one stays fenced", b.realm)
+	}
+	b.state.supersession = nil
+	return nil
+}
+
 // isRefusedWhenSuperseded reports whether a command of kind could add, delete or archive events.
 func isRefusedWhenSuperseded(kind byte) bool {
 	switch kind {
