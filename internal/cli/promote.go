@@ -129,7 +129,11 @@ func repeatAcrossRestarts(ctx context.Context, step func(context.Context) (isCom
 
 // isRestartError reports whether err can come from nodes that are restarting. Until all have, they differ in their realm.
 func isRestartError(err error) bool {
-	return api.IsTransient(err) || api.CodeOf(err) == api.CodeOutcomeUnknown || api.CodeOf(err) == api.CodeInvalidArgument && strings.Contains(err.Error(), client.MixedRealmsMessage)
+	return api.IsTransient(err) || api.CodeOf(err) == api.CodeOutcomeUnknown || isMixedRealmsError(err)
+}
+
+func isMixedRealmsError(err error) bool {
+	return api.CodeOf(err) == api.CodeInvalidArgument && strings.Contains(err.Error(), client.MixedRealmsMessage)
 }
 
 func describePromotion(promotion api.Promotion) string {

@@ -77,14 +77,19 @@ func runWorker(command *cobra.Command, config worker.Config) error {
 		var first api.Status
 		config.OnStart = func(status api.Status) { first = status }
 		err := runWorkerOnce(command, config, endpoints)
-		if err == nil || first.Realm == "" || !hasChangedRole(command, endpoints, &first, err) {
+		if isMixedRealmsError(err) {
+			slog.Warn("waiting for the nodes to agree on their realm", "timeout", roleChangeTimeout, "cause", err)
+		} else if first.Realm == "" {
+			return err
+		}
+		if err == nil || !hasChangedRole(command, endpoints, &first, err) {
 			return err
 		}
 		slog.Warn("restarting the worker after a promotion", "cause", err)
 	}
 }
 
-// hasChangedRole reports whether a promotion since the status first has caused failure.
+// hasChangedRole reports whether a promotion since the status first, or a node that had yet to learn of one, has caused failure.
 func hasChangedRole(command *cobra.Command, endpoints []string, first *api.Status, failure error) bool {
 	if code := api.CodeOf(failure); code != api.CodeInvalidArgument && code != api.CodeFailedPrecondition && code != api.CodeUnknownRealm {
 		return false
@@ -96,7 +101,7 @@ func hasChangedRole(command *cobra.Command, endpoints []string, first *api.Statu
 			return api.ReadStatus(ctx, store, api.StatusRequest{Brief: true})
 		})
 		if err == nil && status.Leader != "" && status.Position > 0 {
-			return status.Realm != first.Realm || len(status.Ancestors) > len(first.Ancestors)
+			return isMixedRealmsError(failure) || status.Realm != first.Realm || len(status.Ancestors) > len(first.Ancestors)
 		}
 		if err != nil && !isRestartError(err) || notify.Sleep(ctx, restartPollInterval) != nil {
 			return false
