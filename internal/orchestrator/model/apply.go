@@ -218,6 +218,9 @@ func (s *State) applyBackfillEvent(id string, event api.Event) error {
 	case event.Seal:
 		delete(s.Backfills, id)
 		s.addBackfillCount(id, -1)
+		if event.Type == TypeBackfillCanceled {
+			s.cancelResumptions(id)
+		}
 		for _, want := range SortByCreation(s.Wants) {
 			isCanceledInput := want.ConsumerBackfillID == id && event.Type == TypeBackfillCanceled
 			if (want.BackfillID == id || isCanceledInput) && want.Outcome == nil {

@@ -162,13 +162,13 @@ func (s *State) recordObligation(want *Want, outcome WantOutcome) {
 	case !want.ExpiresAt.IsZero() || partition.Realm(want.Partition) != s.Realm:
 	case isRebuild && outcome.FailureKind == FailureUnresolvedInputs && partition.Realm(outcome.FailedInput) == s.Realm:
 		// Nothing else would request that input again.
-		s.Resumptions[want.Partition] = &Resumption{Position: s.Position, Tick: want.Tick}
+		s.addResumption(want, outcome, &Resumption{Position: s.Position, Tick: want.Tick})
 	case outcome.AwaitedInput != "" && outcome.AwaitedInput != want.Partition:
-		s.Resumptions[want.Partition] = &Resumption{Inputs: []string{outcome.AwaitedInput}, Position: s.Position, Tick: want.Tick}
-		s.Resumptions[want.Partition].EndsCycle = want.IsRepetition() && outcome.FailureKind == FailureCycle && outcome.FailedInput == ""
+		endsCycle := want.IsRepetition() && outcome.FailureKind == FailureCycle && outcome.FailedInput == ""
+		s.addResumption(want, outcome, &Resumption{Inputs: []string{outcome.AwaitedInput}, Position: s.Position, Tick: want.Tick, EndsCycle: endsCycle})
 	case (isRebuild || want.Source == SourceTaint) && outcome.State == api.WantFailed && outcome.RunID == "":
-		s.Resumptions[want.Partition] = &Resumption{Position: s.Position, Tick: want.Tick}
-	case isRebuild && outcome.State == api.WantCanceled && !outcome.Superseded:
+		s.addResumption(want, outcome, &Resumption{Position: s.Position, Tick: want.Tick})
+	case isRebuild && outcome.State == api.WantCanceled && !outcome.Superseded && want.ConsumerBackfillID == "":
 		s.requeueRebuild(want.Partition)
 	}
 }

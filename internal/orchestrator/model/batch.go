@@ -142,7 +142,10 @@ func (b *Batch) CreateWant(id string, created WantCreated) {
 // CreateRedactedWant is CreateWant with sentRank as the InheritedRank in the message to another realm.
 func (b *Batch) CreateRedactedWant(id string, created WantCreated, sentRank *Rank) {
 	sent := created
-	sent.InheritedRank = sentRank
+	if sent.InheritedRank = nil; sentRank != nil {
+		sent.InheritedRank = new(*sentRank)
+		sent.InheritedRank.BackfillID = ""
+	}
 	sent.ConsumerBackfillID = ""
 	b.addRequest(KindWant, TypeWantCreated, created.Partition, created, Message{ID: id, Want: &sent})
 	if owner := partition.Realm(created.Partition); created.Tick != nil && owner != b.realm {

@@ -152,11 +152,14 @@ type WantCreated struct {
 	TTL        api.Duration `json:"ttl,omitempty"`
 	ExpiresAt  time.Time    `json:"expires_at,omitzero"`
 	BackfillID string       `json:"backfill_id,omitempty"`
-	// ConsumerBackfillID names the backfill whose cancel ends this want for an optional input. It needs format version 3.
+	// ConsumerBackfillID names the backfill whose cancel ends this want for an optional input or repetition. It needs format version 3.
 	ConsumerBackfillID string `json:"consumer_backfill_id,omitempty"`
+	// Background and MaxActive are those of the ResumptionCause of a repetition. An earlier release ignores them.
+	Background bool `json:"background,omitempty"`
+	MaxActive  int  `json:"max_active,omitempty"`
 	// Tick is nil unless a tick has caused the want. A rebuild has that of the partition's last run instead.
 	Tick *TickTrace `json:"tick,omitempty"`
-	// InheritedRank is set for the want of a missing input.
+	// InheritedRank is set for the want of a missing or omitted input.
 	InheritedRank *Rank `json:"inherited_rank,omitempty"`
 	// NeedsCurrent is true in the want for an input of a partition that has a want with NeedsCurrentInstance.
 	NeedsCurrent bool `json:"needs_current,omitempty"`

@@ -65,6 +65,7 @@ func evictOlderHalf[T any](items map[string]T, readPosition func(T) api.Position
 // Resumption is the obligation to repeat a want that has failed without a run of its own, once the cause is gone.
 // Only that repetition and a run end it: another want can end without a run.
 type Resumption struct {
+	ResumptionCause
 	// Inputs has one name, or none for a rebuild that the jobs or the mirrored realms have failed.
 	// Format version 2 stored other partitions too, with several inputs and a RunID.
 	Inputs   []string

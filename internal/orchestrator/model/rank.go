@@ -21,6 +21,8 @@ type Rank struct {
 	RootTime     time.Time    `json:"root_time"`
 	RootRealm    string       `json:"root_realm"`
 	RootPosition api.Position `json:"root_position"`
+	// BackfillID names the backfill of RootRealm that the root follows from. It is not sent to other realms.
+	BackfillID string `json:"backfill_id,omitempty"`
 	// Ancestors end with the parent. In a want for another realm, which finds cycles with them, they start with the root's partition.
 	Ancestors []string `json:"ancestors,omitempty"`
 	// OmittedCount and OmittedCrossings are what SetAncestors has removed from a long path.
@@ -38,6 +40,14 @@ func (r *Rank) CompareRoots(other *Rank) int {
 	}
 	return cmp.Or(cmp.Compare(other.Priority, r.Priority), r.RootTime.Compare(other.RootTime),
 		cmp.Compare(r.RootRealm, other.RootRealm), cmp.Compare(r.RootPosition, other.RootPosition))
+}
+
+// FindBackfillID returns BackfillID if that is a backfill of realm, or else "".
+func (r *Rank) FindBackfillID(realm string) string {
+	if r.RootRealm != realm {
+		return ""
+	}
+	return r.BackfillID
 }
 
 // CountAncestors returns the length of the path from the root.
@@ -71,7 +81,7 @@ func (w *Want) ComputeRank(jobPriority int) *Rank {
 		return w.InheritedRank
 	}
 	return &Rank{
-		Background: w.BackfillID != "" || w.IsRebuild(), Priority: w.Priority + jobPriority,
+		Background: w.BackfillID != "" || w.IsRebuild() || w.Background, Priority: w.Priority + jobPriority, BackfillID: cmp.Or(w.BackfillID, w.ConsumerBackfillID),
 		RootTime: w.CreatedAt, RootRealm: partition.Realm(w.Partition), RootPosition: w.Position,
 	}
 }

@@ -20,6 +20,8 @@ type Resolution struct {
 	Missing []string
 	// MissingOptional is the part of Missing that only optional_inputs names. The scheduler moves those to Omitted at their deadline.
 	MissingOptional, Omitted []string
+	// MissingPredecessors has, for a part of MissingOptional, the unbuilt partition of the same job that it is or needs.
+	MissingPredecessors map[string]string
 	// Lost is the part of Missing whose record, if there was one, is in the lost prefix of a mirror.
 	Lost []string
 	// Required has the inputs that are not optional, in name order.
@@ -96,6 +98,23 @@ func (r *Resolution) resolveInputs(readHead HeadReader, discoveredInputs []strin
 	for _, input := range r.Missing {
 		if _, isRequired := slices.BinarySearch(r.Required, input); !isRequired {
 			r.MissingOptional = append(r.MissingOptional, input)
+		}
+	}
+	if err == nil && len(r.MissingOptional) > 0 {
+		err = r.findMissingPredecessors(readHead, scope)
+	}
+	return err
+}
+
+func (r *Resolution) findMissingPredecessors(readHead HeadReader, scope jobspec.InputScope) error {
+	predecessors, err := scope.FindPredecessors()
+	r.MissingPredecessors = make(map[string]string)
+	for _, input := range r.MissingOptional {
+		if predecessor := predecessors[input]; predecessor != "" && err == nil {
+			var head PartitionHead
+			if head, err = readHead(predecessor); head.State != api.PartitionBuilt {
+				r.MissingPredecessors[input], err = predecessor, ignoreUnreadable(err)
+			}
 		}
 	}
 	return err

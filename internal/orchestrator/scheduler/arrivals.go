@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -29,6 +30,8 @@ type arrivalWatcher struct {
 	resumptions []string
 	// resumed has the partitions whose pending reads have ended. They are examined without waiting for the next pass.
 	resumed keyQueue
+	// repetitionCounts has the open repetitions by backfill, for one round. It is nil until one is due.
+	repetitionCounts map[string]int
 }
 
 // mayLackInputs reports whether a run of job can succeed without an input that exists later.
@@ -68,6 +71,7 @@ func (s *rebuildScheduler) watchArrivals() error {
 	}
 	s.lineage.refreshMirrors(0)
 	decision := s.newDecision(arrivalKey)
+	watcher.repetitionCounts = nil
 	if isPassDue {
 		watcher.isPollDue = false
 		s.checkCandidates(decision.Batch)
@@ -146,10 +150,37 @@ func (s *rebuildScheduler) checkResumption(batch *model.Batch, name string) (err
 	}
 	var isDue bool
 	s.trackReads(newArrivalKey(name), func() { isDue, err = s.isResumptionDue(resumption) })
-	if isDue {
-		createRebuildWant(batch, s.generateID(), model.WantCreated{Partition: name, Source: model.SourceResume, Tick: resumption.Tick})
+	if isDue && s.reserveRepetition(batch, resumption.ResumptionCause) {
+		createRebuildWant(batch, s.generateID(), resumption.NewWant(name, resumption.Tick))
 	}
 	return err
+}
+
+// reserveRepetition reports whether the limits of cause allow a further want in batch, and counts it. Otherwise a later pass creates it.
+func (s *rebuildScheduler) reserveRepetition(batch *model.Batch, cause model.ResumptionCause) bool {
+	wantLimit := model.MaxOpenWants
+	if cause.Background {
+		wantLimit /= 2
+	}
+	if s.countOpenFor(model.KindWant, cause.BackfillID)+batch.CountRequests(model.KindWant) >= wantLimit {
+		return false
+	} else if cause.BackfillID == "" {
+		return true
+	}
+	watcher := &s.arrivals
+	if watcher.repetitionCounts == nil {
+		watcher.repetitionCounts = make(map[string]int)
+		for _, want := range s.state.Wants {
+			if want.Source == model.SourceResume {
+				watcher.repetitionCounts[want.ConsumerBackfillID]++
+			}
+		}
+	}
+	if watcher.repetitionCounts[cause.BackfillID] >= cmp.Or(cause.MaxActive, defaultBackfillMaxActive) {
+		return false
+	}
+	watcher.repetitionCounts[cause.BackfillID]++
+	return true
 }
 
 func (s *rebuildScheduler) isResumptionDue(resumption *model.Resumption) (bool, error) {

@@ -82,7 +82,9 @@ func (s *wantScheduler) readFailureHistory(failure model.InputFailure) (history 
 // model.Resumption or hides the stale failure, and would otherwise be canceled when its other wants expire or are canceled.
 func (s *wantScheduler) resumeFailedWant(batch *model.Batch, name string, hasStaleFailure bool, tick *model.TickTrace) {
 	hasRebuildWant := slices.ContainsFunc(s.state.Targets[name].Wants, (*model.Want).IsRepetition)
-	if s.state.Resumptions[name] != nil || hasStaleFailure && !hasRebuildWant && s.topology.FormatVersion >= format.V3 {
+	if resumption := s.state.Resumptions[name]; resumption != nil {
+		createRebuildWant(batch, s.generateID(), resumption.NewWant(name, tick))
+	} else if hasStaleFailure && !hasRebuildWant && s.topology.FormatVersion >= format.V3 {
 		createRebuildWant(batch, s.generateID(), model.WantCreated{Partition: name, Source: model.SourceResume, Tick: tick})
 	}
 }

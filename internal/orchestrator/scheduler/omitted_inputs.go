@@ -8,23 +8,31 @@ import (
 // maxRunAppendWants is the count of wants that fit in the append of a run. Each has up to three events.
 const maxRunAppendWants = 2000
 
-// listOmittedInputWants returns, for each input that run lacks, a want that outlasts those of its partition.
-// If rank is that of a backfill, those wants end when the backfill is canceled.
-func (s *wantScheduler) listOmittedInputWants(run *model.RunScheduled, rank *model.Rank) (wants []model.WantCreated) {
+// listOmittedInputWants returns, for each input that the run of ready lacks, a want that outlasts those of its partition.
+// It has their rank. If that is the rank of a backfill, it ends when the backfill is canceled.
+func (s *wantScheduler) listOmittedInputWants(run *model.RunScheduled, ready *candidate) (wants []model.WantCreated) {
 	if len(run.OmittedInputs) == 0 {
 		return nil
 	}
-	backfillID := s.findRootBackfill(rank)
+	// The want is the start of a new path, because nothing waits for it.
+	rank := *ready.rank
+	rank.Ancestors, rank.OmittedCount, rank.OmittedCrossings = nil, 0, 0
+	backfillID := ""
+	if s.topology.FormatVersion >= format.V3 {
+		backfillID = rank.FindBackfillID(s.state.Realm)
+	}
 	isRequested := make(map[string]bool)
 	for _, want := range s.state.Wants {
 		isLasting := want.ConsumerBackfillID == "" || want.ConsumerBackfillID == backfillID
-		if want.Source == model.SourceOptional && want.Outcome == nil && isLasting {
+		if want.Source == model.SourceOptional && want.Outcome == nil && isLasting && (rank.Background || !want.ComputeRank(0).Background) {
 			isRequested[want.Partition] = true
 		}
 	}
 	for _, input := range run.OmittedInputs {
-		if _, hasFailed := s.state.FindInputFailure(s.state.Targets[run.Partition], input); !hasFailed && !isRequested[input] {
-			wants = append(wants, model.WantCreated{Partition: input, Source: model.SourceOptional, ConsumerBackfillID: backfillID, Tick: run.Tick})
+		if _, hasFailed := s.state.FindInputFailure(s.state.Targets[run.Partition], input); !hasFailed && !isRequested[input] && !s.isEndlessInput(&ready.Resolution, input) {
+			wants = append(wants, model.WantCreated{
+				Partition: input, Source: model.SourceOptional, Priority: rank.Priority, InheritedRank: &rank, ConsumerBackfillID: backfillID, Tick: run.Tick,
+			})
 		}
 	}
 	return wants
@@ -34,17 +42,4 @@ func (s *wantScheduler) requestOmittedInputs(batch *model.Batch, wants []model.W
 	for _, created := range wants {
 		batch.CreateWant(model.GeneratedIDPrefix+"input:"+s.generateID(), created)
 	}
-}
-
-// findRootBackfill returns the ID of the local backfill whose want is the root of rank, or "".
-func (s *wantScheduler) findRootBackfill(rank *model.Rank) string {
-	if !rank.Background || rank.RootRealm != s.state.Realm || s.topology.FormatVersion < format.V3 {
-		return ""
-	}
-	for _, want := range s.state.Wants {
-		if want.Position == rank.RootPosition {
-			return want.BackfillID
-		}
-	}
-	return ""
 }

@@ -48,7 +48,7 @@ func (s *wantScheduler) omitOptionalInputs(name string, target *model.Target, st
 		isLost = isLost && (!wasOmitted || reportPosition > 0)
 		isOptional = isOptional && (!isLost || !s.hasLostInstance(target, previous, input, reportPosition > 0))
 		_, hasFailed := s.state.FindInputFailure(target, input)
-		if !isOptional || !hasFailed && !slices.Contains(unusable, input) {
+		if !isOptional || !hasFailed && !s.isEndlessInput(resolution, input) && !slices.Contains(unusable, input) {
 			requested = append(requested, input)
 		}
 		awaitsOwner := isLost && !hasFailed && now.Before(start.Add(lostInputTimeout))
@@ -64,6 +64,14 @@ func (s *wantScheduler) omitOptionalInputs(name string, target *model.Target, st
 	s.timers.putUnlessLater(name, deadline)
 	resolution.Missing = awaited
 	return requested, err
+}
+
+// isEndlessInput reports whether a request for the optional input would build a predecessor that no want names.
+// That would request its own predecessor, without an end.
+func (s *wantScheduler) isEndlessInput(resolution *model.Resolution, input string) bool {
+	predecessor, isMissing := resolution.MissingPredecessors[input]
+	target := s.state.Targets[predecessor]
+	return isMissing && (target == nil || !slices.ContainsFunc(target.Wants, func(want *model.Want) bool { return !isInputSource(want.Source) }))
 }
 
 func computeOptionalDeadline(target *model.Target, job *model.Job) time.Time {

@@ -412,7 +412,7 @@ func (s *wantScheduler) scheduleRun(name string, ready *candidate, worker *model
 		run.WantIDs = append(run.WantIDs, want.ID)
 	}
 	key := newPartitionKey(name)
-	inputWants := s.listOmittedInputWants(run, ready.rank)
+	inputWants := s.listOmittedInputWants(run, ready)
 	if len(inputWants) > maxRunAppendWants {
 		// The run follows in the next round, with the remaining wants.
 		s.requestOmittedInputs(s.addDecision(key), inputWants[:maxRunAppendWants])
