@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/kurrent-io/KurrentDB-Client-Go/protos/kurrentdb/protocols/v1/streams"
@@ -71,7 +72,7 @@ func TestRecoveredHeadquartersIsFencedByAStandbyThatHasMissedTheRecovery(t *test
 
 func TestPlannedSwitchHandsOverPriorityEventsAndRetirements(t *testing.T) {
 	local := startExportFleet(t, harness.Options{Shape: standbyShape, PriorityPrefixes: []string{"{realm}/alarm/"}})
-	site := priorityFleet{local.restoreFleet}
+	site := priorityFleet(local)
 	site.appendToSite(alarmStream, "mirrored")
 	local.WaitForMirror("hq", "site-01")
 	local.Cut("site-01")
@@ -94,4 +95,25 @@ func TestPlannedSwitchHandsOverPriorityEventsAndRetirements(t *testing.T) {
 		require.Equal(t, processRealm == fleet.Standby, fleet.FindMirrorStatus(local.FetchStatus(processRealm+"-1"), "site-01").Retired)
 		local.requireSuccess(processRealm, "retire", "site-01", "--undo")
 	}
+}
+
+func TestWorkerOutlastsANodeThatReportsAnotherRealm(t *testing.T) {
+	local := startExportFleet(t, harness.Options{Shape: harness.Shape{Sites: 1, Nodes: 1, HQNodes: 1}})
+	// Without a leader among its endpoints, the client waits for the answers of both.
+	local.replaceAllDisks("hq")
+	local.replaceAllDisks("site-01")
+	endpoints := "--endpoint=" + local.Node("hq-1").GRPCAddress + "," + local.Node("site-01-1").GRPCAddress
+	worker := harness.StartCommand(t, "worker", "--name=board", "--work-dir="+t.TempDir(), endpoints)
+	waitForOutput := func(expected string) {
+		harness.WaitUntil(t, func(context.Context) error {
+			if output := worker.ReadOutput().Stderr; !strings.Contains(output, expected) {
+				return fmt.Errorf("the worker has not logged %q: %s", expected, output)
+			}
+			return nil
+		})
+	}
+	waitForOutput("waiting for the nodes to agree")
+	local.Kill("site-01-1")
+	require.NoError(t, fleet.BootstrapRealm(t.Context(), local.Node("hq-1")))
+	waitForOutput("worker registered")
 }
