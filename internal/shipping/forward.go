@@ -145,6 +145,8 @@ func (f *forwarder) tryRoutes(ctx context.Context, view *plan.View, request plan
 		}
 	}
 	switch {
+	case owner == f.config.Realm:
+		return refuseForward(api.CodeUnavailable, "node %q already serves realm %q, but the peer that has forwarded the append is still changing its role", f.config.Node, owner)
 	case len(routes) == 0 && (!view.Local.HasQuorum || view.IsIsolated()):
 		return refuseForward(api.CodeUnavailable, "node %q has no route to realm %q and cannot reach a majority of realm %q", f.config.Node, owner, f.config.Realm)
 	case !complete || f.policy.FindUplink(owner) != nil || f.mirrors.FindMirror(owner) != nil && !f.policy.IsRelayed(owner):

@@ -89,3 +89,10 @@ func TestSecondHeadquartersIsFencedByTheFirst(t *testing.T) {
 	first.fenceIfSuperseded(t.Context(), claim)
 	first.appendRandom(1, 1)
 }
+
+func TestAppendThatAPeerForwardsInItsEarlierRoleCanBeRetried(t *testing.T) {
+	hq := startRealm(t, Config{Realm: "hq"}, nil)
+	response := hq.forwarder.routeRequest(t.Context(), hq.view.Load(), plan.ForwardRequest{Appends: makeAppend("hq/orders", 1, 1)})
+	require.Equal(t, api.CodeUnavailable, response.Error.Code)
+	require.ErrorContains(t, response.Error, "changing its role")
+}
