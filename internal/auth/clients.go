@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/auth/certs"
@@ -74,6 +75,9 @@ func (a *Authority) selectResolver(ctx context.Context, current *snapshot, crede
 		certificate := credentials.TLS.PeerCertificates[0]
 		subject, err := loaded.verifyCertificate(credentials.TLS.PeerCertificates)
 		switch {
+		case err != nil && loaded.keyPair.Leaf != nil && time.Now().After(loaded.keyPair.Leaf.NotAfter):
+			// The clock of this node may be wrong, so the client must try another.
+			return nil, api.Errorf(api.CodeUnavailable, "by the clock of node %q, its own certificate has expired: %v", a.config.Local.Node, err)
 		case err != nil:
 			return nil, err
 		case subject.Realm != a.config.Local.Realm && subject.Realm != a.config.OtherRealm:

@@ -152,7 +152,7 @@ func (s *Service) recordReport(ctx context.Context, leaf certs.Leaf, path []*x50
 	})
 }
 
-// restoreMachine adds the machine with the valid certificate leaf if a restore or promotion has lost its entry.
+// restoreMachine adds the machine with the valid certificate leaf if a restore or promotion has lost its entry, or its move.
 // It takes the address of a node only if the certificate has that host.
 func (s *site) restoreMachine(leaf certs.Leaf, keyHash, address string) {
 	restored := machine{Name: leaf.Name, applicant: applicant{Role: api.MachineWorker, KeyHash: keyHash}}
@@ -163,7 +163,11 @@ func (s *site) restoreMachine(leaf certs.Leaf, keyHash, address string) {
 		isMachine = portErr == nil && slices.ContainsFunc(leaf.Hosts, func(other string) bool { return isSameHost(host, other) })
 		restored.Role, restored.Address = api.MachineNode, address
 	}
-	if isMachine && s.findByName(leaf.Name) == nil && len(s.Machines) < api.MaxSiteMachines {
+	switch known := s.findByName(leaf.Name); {
+	case !isMachine:
+	case known == nil && len(s.Machines) < api.MaxSiteMachines:
 		s.Machines = append(s.Machines, restored)
+	case known != nil && known.KeyHash == keyHash:
+		known.Address = restored.Address
 	}
 }

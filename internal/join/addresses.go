@@ -1,6 +1,7 @@
 package join
 
 import (
+	"cmp"
 	"maps"
 	"net"
 	"slices"
@@ -59,7 +60,7 @@ func (s *State) recordMove(name, host string) {
 }
 
 // applySite takes what headquarters knows of the site. It reports whether a running node or worker must restart to reach the realm.
-func (s *State) applySite(site *enrollmentpb.Site, isWaiting, isIsolated bool) (needsRestart bool) {
+func (s *State) applySite(site *enrollmentpb.Site, isWaiting, isIsolated bool, unreachable []api.Member) (needsRestart bool) {
 	admission, current := proto.CloneOf(s.Admission), site.GetAdmission()
 	if current != nil && current.InitialNodeCount != nil && *current.InitialNodeCount < admission.GetInitialNodeCount() {
 		admission.InitialNodeCount = current.InitialNodeCount
@@ -76,9 +77,9 @@ func (s *State) applySite(site *enrollmentpb.Site, isWaiting, isIsolated bool) (
 	case s.Role == api.MachineWorker && isIsolated && len(added) > 0:
 		admission.Peers, s.Members, needsRestart = slices.Concat(added, endpoints), nil, true
 	}
-	for _, member := range s.Members {
-		if address, isListed := site.NodeAddresses[member.Name]; isListed && isIsolated && s.Role == api.MachineNode && extractHost(address) != extractHost(member.GRPCAddress) {
-			s.recordMove(member.Name, extractHost(address))
+	for _, member := range unreachable {
+		if host := extractHost(site.NodeAddresses[member.Name]); host != "" && host != cmp.Or(s.MovedHosts[member.Name], extractHost(member.GRPCAddress)) {
+			s.recordMove(member.Name, host)
 			needsRestart = true
 		}
 	}

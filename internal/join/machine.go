@@ -83,6 +83,8 @@ type Machine struct {
 	hasHadVoters atomic.Bool
 	// isIsolated is true while no known node of the realm has a leader.
 	isIsolated atomic.Bool
+	// unreachable has the members that the node has last failed to reach, with the addresses that it uses.
+	unreachable atomic.Pointer[[]api.Member]
 
 	mutex sync.Mutex
 	state State

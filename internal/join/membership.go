@@ -36,6 +36,9 @@ func (m *Machine) maintainMembership(ctx context.Context) {
 	for ctx.Err() == nil {
 		// The saved members only help the next start and the jobs, so a failure is not reported.
 		_ = m.callRealm(ctx, m.State().ListEndpoints(), m.saveMembers)
+		if state := m.State(); state.Role == api.MachineNode {
+			_ = m.callNode(ctx, state.Self.GRPCAddress, m.recordUnreachable)
+		}
 		_ = notify.Sleep(ctx, membersInterval)
 	}
 }
@@ -192,4 +195,21 @@ func (m *Machine) saveMembers(_ context.Context, _ *client.Client, status api.St
 		return nil
 	}
 	return m.updateState(func(state *State) { state.Members = describeMembers(status) })
+}
+
+// recordUnreachable takes the status of this node. A member that it does not reach may have moved, which headquarters knows.
+func (m *Machine) recordUnreachable(_ context.Context, _ *client.Client, status api.Status) error {
+	hadUnreachable := len(m.listUnreachable()) > 0
+	unreachable := slices.DeleteFunc(status.Members, func(member api.Member) bool { return member.Reachable && member.Serving || member.Name == status.Node })
+	if m.unreachable.Store(&unreachable); len(unreachable) > 0 && !hadUnreachable {
+		notify.Signal(m.renewalDue)
+	}
+	return nil
+}
+
+func (m *Machine) listUnreachable() []api.Member {
+	if members := m.unreachable.Load(); members != nil {
+		return *members
+	}
+	return nil
 }

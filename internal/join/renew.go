@@ -53,10 +53,10 @@ func (m *Machine) runRenewals(ctx context.Context) {
 	}
 }
 
-// needsSite reports whether the machine cannot reach its realm, or refuses appends until that has more voters.
+// needsSite reports whether the machine cannot reach its realm or a member, or refuses appends until that has more voters.
 func (m *Machine) needsSite() bool {
 	state := m.State()
-	return m.isIsolated.Load() || state.Role == api.MachineNode && state.Admission.GetInitialNodeCount() > 0 && !m.hasHadVoters.Load()
+	return m.isIsolated.Load() || len(m.listUnreachable()) > 0 || state.Role == api.MachineNode && state.Admission.GetInitialNodeCount() > 0 && !m.hasHadVoters.Load()
 }
 
 // Renew makes one request and installs its answer. The result isSettled is true if headquarters has recorded the machine's current state.
@@ -135,7 +135,9 @@ func (m *Machine) installAnswer(roots certs.Roots, answer enrollment.Answer, rep
 	}
 	if answer.Site != nil {
 		needsRestart := false
-		siteErr := m.updateState(func(state *State) { needsRestart = state.applySite(answer.Site, isWaiting, m.isIsolated.Load()) })
+		siteErr := m.updateState(func(state *State) {
+			needsRestart = state.applySite(answer.Site, isWaiting, m.isIsolated.Load(), m.listUnreachable())
+		})
 		if err = errors.Join(err, siteErr); siteErr == nil && needsRestart {
 			notify.Signal(m.restartDue)
 		}

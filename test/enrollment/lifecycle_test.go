@@ -149,15 +149,21 @@ func TestSiteMovesToOtherAddressesAndReplacesItsFirstNodeAndAWorker(t *testing.T
 	f.buildPartition("replaced")
 	f.waitForOutput("hq", site+"-worker-1", "worker", "list", "--realm", site, "--state", "stopped")
 
-	for _, member := range nodes {
-		member.kill()
+	moveNodes := func(host string, moved ...*machine) {
+		for _, member := range moved {
+			member.kill()
+		}
+		for _, member := range moved {
+			hasPort := func(listed api.Machine) bool {
+				return strings.HasSuffix(listed.Address, ":"+strconv.Itoa(member.firstPort))
+			}
+			member.host = host
+			f.startMachine(member, "--host", host, "--token", f.invite("--replace", machines[slices.IndexFunc(machines, hasPort)].Name))
+		}
+		f.waitForVoters(nodes...)
 	}
-	for _, member := range nodes {
-		name := machines[slices.IndexFunc(machines, func(listed api.Machine) bool { return listed.Address == member.formatEndpoint() })].Name
-		member.host = "127.0.0.2"
-		f.startMachine(member, "--host", member.host, "--token", f.invite("--replace", name))
-	}
-	f.waitForVoters(nodes...)
+	moveNodes("127.0.0.2", nodes[0])
+	moveNodes("127.0.0.3", nodes...)
 	f.waitForReplay(f.startLoad(f.connect(nodes...)))
 	f.buildPartition("moved")
 }
