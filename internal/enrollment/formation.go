@@ -103,7 +103,7 @@ func (s *Service) describeSite(ctx context.Context, subject certs.Subject, keyHa
 		described = &enrollmentpb.Site{NodeAddresses: map[string]string{}}
 		var peers []string
 		for _, other := range record.Machines {
-			if other.Role == api.MachineNode && !other.IsGone && other.Name != subject.Name && !(omitsReplaced && record.isReplaced(other.Name)) {
+			if other.Role == api.MachineNode && !other.IsGone && other.Name != subject.Name && (!omitsReplaced || !record.isReplaced(other.Name)) {
 				described.NodeAddresses[other.Name], peers = other.Address, append(peers, other.Address)
 			}
 		}
