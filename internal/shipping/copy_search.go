@@ -126,11 +126,14 @@ func (c *copySearch) awaitsClock() bool {
 	return c.NeedsClock && len(c.clocks) == 0
 }
 
-// listUnanswered returns, sorted, the realms without an answer from a majority that are uplinks, are in the backup or have dialed this process.
+// listUnanswered returns, sorted, the realms without an answer from a majority that are uplinks or the standby, are in the backup or have dialed this process.
 func (c *copySearch) listUnanswered() []string {
 	realms := slices.Concat(slices.DeleteFunc(slices.Clone(c.Origins), c.shipper.policy.IsRelayed), c.shipper.links.listRefusedRealms())
 	for _, uplink := range c.shipper.config.Uplinks {
 		realms = append(realms, uplink.Realm)
+	}
+	if policy := c.shipper.policy; policy.HasStandby() {
+		realms = append(realms, policy.Failover.Standby)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

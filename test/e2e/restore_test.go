@@ -448,6 +448,8 @@ func TestTwoRestoresWithOneFenceIssueDifferentCursors(t *testing.T) {
 
 func TestVerifyRepairsDamageAndFailsWhenNoPeerCan(t *testing.T) {
 	local := startRestoreFleet(t, 1)
+	// The mirror at hq would repair the site's log.
+	local.Cut("site-01")
 	const damagedOffset = 5000
 	var segmentPath string
 	var intact []byte
