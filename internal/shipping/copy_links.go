@@ -17,14 +17,13 @@ import (
 	"github.com/kolvana/realmlog/internal/transport/mux"
 )
 
-// dialUplinks keeps a link to each address of each uplink until the search ends.
+// dialUplinks keeps a link to each address of each uplink, in either data centre, until the search ends.
 func (c *copySearch) dialUplinks(dialers *sync.WaitGroup) {
 	for _, uplink := range c.shipper.config.Uplinks {
 		if c.isIgnored(uplink.Realm) && !c.NeedsClock {
 			continue
 		}
-		addresses, _ := c.shipper.findUplinkAddresses(&uplink)
-		for _, address := range addresses {
+		for _, address := range slices.Concat(c.shipper.findUplinkAddresses(&uplink)) {
 			dialers.Go(func() { c.keepDialing(&uplink, address) })
 		}
 	}
