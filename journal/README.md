@@ -90,6 +90,7 @@ Hashes from between eaad2ed and 4e80d14, and from between 95c02e4 and 4250d2a, n
 | [read-generations](read-generations.md) | How does a reader notice a replaced history? |
 | [history-identity](history-identity.md) | What replaced generations and founding IDs? |
 | [fleet-sized-answers](fleet-sized-answers.md) | How do tokens, status, metrics and the console stay small with 3,000 sites? |
+| [restore-sources](restore-sources.md) | How does a restore point continue a survivor or a backup, and what if no source has a mirror's end? |
 | [restore-planner](restore-planner.md) | Which copy of each log does a restore take? |
 | [standby](standby.md) | How do sites find a promoted standby, and who may fence the old headquarters? |
 | [headquarters-rank](headquarters-rank.md) | Which of two data centres that serve headquarters is fenced? |
