@@ -115,6 +115,8 @@ func (s *Store) answerPeer(request *pb.Request) (response *pb.Response, err erro
 		}
 	case operation == pb.Operation_OPERATION_MARK_FETCHED:
 		err = s.disk.markFetched(instance)
+	case operation == pb.Operation_OPERATION_EVICT && !s.isLocal(instance):
+		err = s.disk.deleteInstance(instance)
 	default:
 		err = errors.New("malformed request for a chunk")
 	}

@@ -52,12 +52,16 @@ type declaredPartition struct {
 	eventCount api.Version
 	input      model.Input
 	rank       api.Position
+	// isConstant is true if a job names the partition without a variable.
+	isConstant bool
 }
 
 type prefetcher struct {
 	requested chan struct{}
 	mutex     sync.Mutex
 	states    map[api.Instance]*fetchState
+	// usedAt is keyed by partition.
+	usedAt map[string]time.Time
 }
 
 // findState requires mutex.
@@ -94,6 +98,9 @@ func (s *Store) LacksOutput(input model.Input) bool {
 // AwaitsOutput reports whether a run must wait, because the realm lacks input and is fetching it.
 // After a failure that waiting does not repair it returns false, so that the run fails and names the cause.
 func (s *Store) AwaitsOutput(input model.Input) bool {
+	if input.Output.IsChunked() && !s.isLocal(input.Instance) {
+		s.prefetcher.recordUse(input, time.Now())
+	}
 	if !s.LacksOutput(input) {
 		return false
 	}
@@ -108,6 +115,7 @@ func (s *Store) runPrefetcher(ctx context.Context) {
 	var fetches sync.WaitGroup
 	defer fetches.Wait()
 	var declared map[string]declaredPartition
+	var evictedAt time.Time
 	for nextListAt := time.Now(); ctx.Err() == nil; {
 		if !s.config.IsLeader() {
 			declared = nil
@@ -120,7 +128,13 @@ func (s *Store) runPrefetcher(ctx context.Context) {
 			// Many declared partitions cost at most a hundredth of a core, unless that delays a fetch by more than logReadTimeout.
 			nextListAt = start.Add(min(max(100*time.Since(start), prefetchInterval), logReadTimeout))
 		}
-		s.startFetches(ctx, &fetches, declared)
+		plan := s.planSpace(declared, time.Now())
+		// The free space is a periodic sample.
+		if len(plan.evicted) > 0 && time.Since(evictedAt) >= maintenanceInterval {
+			s.evictOutputs(ctx, plan.evicted)
+			evictedAt = time.Now()
+		}
+		s.startFetches(ctx, &fetches, plan.prefetched)
 		select {
 		case <-s.prefetcher.requested:
 		case <-notify.AfterTick(prefetchInterval):
@@ -141,7 +155,12 @@ func (s *Store) listDeclared(ctx context.Context, previous map[string]declaredPa
 	if err != nil {
 		return nil, err
 	}
-	declared := map[string]declaredPartition{}
+	declared, isConstant := map[string]declaredPartition{}, map[string]bool{}
+	for _, job := range jobs {
+		for _, name := range job.Spec.ListConstantInputs(s.config.Realm) {
+			isConstant[name] = true
+		}
+	}
 	for _, prefix := range s.listInputPrefixes(jobs) {
 		for stream, err := range s.listPartitions(ctx, prefix, true) {
 			if err != nil && (api.IsTransient(err) || ctx.Err() != nil) {
@@ -150,7 +169,9 @@ func (s *Store) listDeclared(ctx context.Context, previous map[string]declaredPa
 				break // A prefix that is not exported must not stop the others.
 			}
 			if name := stream.name; s.isDeclared(jobs, name) {
-				declared[name], _ = refreshDeclared(s.newReader(ctx), stream, previous[name]) // The next listing repeats a failed read.
+				known, _ := refreshDeclared(s.newReader(ctx), stream, previous[name]) // The next listing repeats a failed read.
+				known.isConstant = isConstant[name]
+				declared[name] = known
 			}
 		}
 	}
@@ -224,13 +245,7 @@ func (s *Store) listInputPrefixes(jobs model.JobSet) (prefixes []string) {
 }
 
 // startFetches also cancels the fetches that are no longer needed.
-func (s *Store) startFetches(ctx context.Context, fetches *sync.WaitGroup, declared map[string]declaredPartition) {
-	var lacked []declaredPartition
-	for _, known := range declared {
-		if s.LacksOutput(known.input) {
-			lacked = append(lacked, known)
-		}
-	}
+func (s *Store) startFetches(ctx context.Context, fetches *sync.WaitGroup, lacked []declaredPartition) {
 	p := &s.prefetcher
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -197,7 +197,7 @@ func TestCutOffSiteBuildsFromTheLatestInstanceWhoseChunksItHolds(t *testing.T) {
 }
 
 func TestFailureOnAHeldInstanceIsRepeatedOnlyOnceItsSuccessorHasArrived(t *testing.T) {
-	runWithUplink(t, func(t *testing.T, fleet *uplinkFleet, _, site *testRealm) {
+	runWithUplink(t, func(_ *testing.T, fleet *uplinkFleet, _, site *testRealm) {
 		fleet.fetchedRunIDs.Store(fleet.buildLargeModel("hq/model/1"), nil)
 		latest := fleet.buildLargeModel("hq/model/1")
 		fleet.setLinkState(false)

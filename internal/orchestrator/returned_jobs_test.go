@@ -89,3 +89,18 @@ func TestEventsBeforeASourceWasAddedOrWhileItsJobWasLongDeletedAreLate(t *testin
 		}
 	}
 }
+
+func TestDryRunOfATaintListsTheConsumersOfReplacedInstances(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		site.startWorker("w", 1)
+		site.applyJobs(hourlyRollupJob, newJob("daily", "rollup/1"))
+		site.build("site/daily")
+		call(t, site.DeleteJob, api.JobRequest{Name: "daily"})
+		for range 2 {
+			site.appendReading("sensor/1/a", "{}")
+			site.requireIdle()
+		}
+		preview := call(t, site.CreateTaint, api.CreateTaintRequest{Partition: "site/rollup/1", DryRun: true})
+		require.Equal(t, []string{"site/rollup/1", "site/daily"}, preview.Partitions)
+	})
+}

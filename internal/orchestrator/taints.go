@@ -55,9 +55,20 @@ func (q *query) previewCascade(realm string, roots partition.Range, rebuilds boo
 			return true, err
 		}
 		record, err := q.reader.FindTaintedRecord(instance, head, rebuilds)
-		if record != nil {
-			isListed[instance.Partition] = true
-			names, frontier = append(names, instance.Partition), append(frontier, record.RunID)
+		if record == nil {
+			return true, err
+		}
+		isListed[instance.Partition] = true
+		names, frontier = append(names, instance.Partition), append(frontier, record.RunID)
+		// The consumers of the instances that it has replaced may not have been rebuilt yet.
+		trace, err := q.reader.ReadTrace(instance.Partition, *record)
+		for replaced := trace.Replaces; err == nil && replaced != nil; {
+			frontier = append(frontier, replaced.RunID)
+			var start model.PartitionHead
+			if start, err = q.reader.ReadPartitionAt(replaced.Partition, replaced.Version-1); start.State != api.PartitionBuilding {
+				break
+			}
+			replaced = start.Replaces
 		}
 		return len(names) <= api.MaxListedTaintPartitions, err
 	}

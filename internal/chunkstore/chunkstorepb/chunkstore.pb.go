@@ -35,6 +35,8 @@ const (
 	Operation_OPERATION_LIST_MISSING Operation = 4
 	// Records that the realm has every chunk of the instance.
 	Operation_OPERATION_MARK_FETCHED Operation = 5
+	// Deletes the node's chunks of another realm's instance. An earlier release refuses it.
+	Operation_OPERATION_EVICT Operation = 6
 )
 
 // Enum value maps for Operation.
@@ -46,6 +48,7 @@ var (
 		3: "OPERATION_FETCH",
 		4: "OPERATION_LIST_MISSING",
 		5: "OPERATION_MARK_FETCHED",
+		6: "OPERATION_EVICT",
 	}
 	Operation_value = map[string]int32{
 		"OPERATION_UNSPECIFIED":  0,
@@ -54,6 +57,7 @@ var (
 		"OPERATION_FETCH":        3,
 		"OPERATION_LIST_MISSING": 4,
 		"OPERATION_MARK_FETCHED": 5,
+		"OPERATION_EVICT":        6,
 	}
 )
 
@@ -265,14 +269,15 @@ const file_chunkstore_proto_rawDesc = "" +
 	"\n" +
 	"error_code\x18\x03 \x01(\tR\terrorCode\x12#\n" +
 	"\rerror_message\x18\x04 \x01(\tR\ferrorMessage\x12\x1c\n" +
-	"\tremainder\x18\x05 \x01(\fR\tremainder*\x9c\x01\n" +
+	"\tremainder\x18\x05 \x01(\fR\tremainder*\xb1\x01\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eOPERATION_LOAD\x10\x01\x12\x13\n" +
 	"\x0fOPERATION_STORE\x10\x02\x12\x13\n" +
 	"\x0fOPERATION_FETCH\x10\x03\x12\x1a\n" +
 	"\x16OPERATION_LIST_MISSING\x10\x04\x12\x1a\n" +
-	"\x16OPERATION_MARK_FETCHED\x10\x05B>Z<github.com/kolvana/realmlog/internal/chunkstore/chunkstorepbb\x06proto3"
+	"\x16OPERATION_MARK_FETCHED\x10\x05\x12\x13\n" +
+	"\x0fOPERATION_EVICT\x10\x06B>Z<github.com/kolvana/realmlog/internal/chunkstore/chunkstorepbb\x06proto3"
 
 var (
 	file_chunkstore_proto_rawDescOnce sync.Once

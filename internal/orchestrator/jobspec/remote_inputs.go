@@ -96,7 +96,7 @@ func (s *Spec) compileRemoteInputs() {
 
 // listReadVariables returns the variables of remoteInput.readTemplate. Template.Matches exempts the name of the reader.
 func (s *Spec) listReadVariables(template string) (variables []partition.TimeVariable) {
-	realms := slices.DeleteFunc(slices.Clone(s.Job.Realms), func(pattern string) bool { return pattern == api.AllRealms })
+	realms := slices.DeleteFunc(slices.Clone(s.Realms), func(pattern string) bool { return pattern == api.AllRealms })
 	for _, name := range partition.ListReferences(template) {
 		variables = append(variables, partition.TimeVariable{Name: name, Expression: "[^/]+", IsValid: func(value string) bool { return !api.MatchRealm(realms, value) }})
 	}
