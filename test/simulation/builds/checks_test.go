@@ -203,6 +203,7 @@ func (r *realm) checkSatisfiedWant(ended *want, answer api.Want) {
 	}
 	if ended.knownByRealm != nil && !answer.Stale && !answer.Unconfirmed && !r.hasHadRestore() {
 		r.checkCausesInOtherRealms(ended, instance)
+		r.checkCutOffRealms(ended, instance)
 	}
 	if ended.partition.realm() == r.name && !r.isHeadquarters() {
 		r.checkHiddenLineage(ended, instance, answer, lower.facts)

@@ -152,3 +152,23 @@ func (r *realm) canBuildWithoutUplink(name partitionName) bool {
 		return needed.kind != inputOptional && !r.canBuildWithoutUplink(needed.partition)
 	})
 }
+
+// checkCutOffRealms verifies that an outcome without flags depends neither on an input of headquarters nor on a source of a site that has been cut off since the want.
+func (r *realm) checkCutOffRealms(ended *want, instance *run) {
+	if ended.partition.realm() != r.name || r.hasHadClockError {
+		return
+	}
+	for _, m := range r.mirrors {
+		if m.cutOffAt == 0 || ended.createdAt < m.cutOffAt+maxPollDelay || r.hasEverBeenRetired(m.origin.name) {
+			continue
+		}
+		if slices.ContainsFunc(listLineage(instance), func(ancestor *run) bool {
+			if ancestor.partition.realm() != r.name {
+				return m.origin.isHeadquarters()
+			}
+			return slices.ContainsFunc(ancestor.job.sources, func(declared source) bool { return matchesRealm(declared.realms, m.origin.name) })
+		}) {
+			r.reportViolation("want_cut_off", "want %s/%s is satisfied by %s without a flag, although realm %s is cut off", r.name, ended.id, instance, m.origin.name)
+		}
+	}
+}

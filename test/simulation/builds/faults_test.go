@@ -49,7 +49,7 @@ func (f *fleet) toggleLink() {
 func (l *link) ageContacts() {
 	for _, m := range []*mirror{l.toSite, l.toHeadquarters} {
 		if m.lastContact != nil {
-			m.lastContact = new(m.lastContact.Add(-longCutDuration))
+			m.lastContact, m.cutOffAt = new(m.lastContact.Add(-longCutDuration)), m.local.Now()
 		}
 	}
 	l.site().logf("the last contact of %s is %v older", l.site().name, longCutDuration)

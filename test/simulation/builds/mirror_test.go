@@ -32,8 +32,10 @@ type mirror struct {
 	// reportedEnd is the end of the log of origin at lastContact.
 	reportedEnd api.Position
 	lastContact *time.Time
-	isFiltered  bool
-	advances    []mirrorAdvance
+	// cutOffAt is when a cut was made a long one. It is 0 while the realms are in contact.
+	cutOffAt   time.Duration
+	isFiltered bool
+	advances   []mirrorAdvance
 }
 
 type mirrorAdvance struct {
@@ -105,6 +107,7 @@ func (m *mirror) advance() {
 		return
 	}
 	m.reportedEnd, m.lastContact = m.origin.view().Position(), new(r.clock.read())
+	m.cutOffAt = 0
 	r.fetchOutputs()
 	if m.isCurrent() {
 		return

@@ -23,6 +23,7 @@ func (r *realm) readWithoutUplink(request api.ReadStreamRequest) (api.StreamPage
 // readInputOutputs stores the deleted outputs among the inputs again, as a worker does. Those then need no uplink.
 func (e *execution) readInputOutputs() {
 	for _, input := range e.run.scheduled.Inputs {
+		e.checkInputIsExported(input)
 		if model.NameCopyStream(e.name, input) == "" {
 			continue
 		}
