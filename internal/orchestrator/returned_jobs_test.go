@@ -104,3 +104,20 @@ func TestDryRunOfATaintListsTheConsumersOfReplacedInstances(t *testing.T) {
 		require.Equal(t, []string{"site/rollup/1", "site/daily"}, preview.Partitions)
 	})
 }
+
+func TestWantAfterAJobChangeIsNotFailedByARunOfTheEarlierVersion(t *testing.T) {
+	runInVirtualTime(t, func(_ *testing.T, site *testRealm) {
+		job := newJob("report")
+		job.MaxAttempts = 1
+		site.startWorker("w", 1)
+		site.applyJobs(job)
+		site.setBehavior(failRun)
+		earlierID := site.createWant("site/report")
+		site.setJobDuration(time.Second)
+		job.Command = []string{"true", "corrected"}
+		site.applyJobs(job)
+		laterID := site.createWant("site/report")
+		site.awaitWant(earlierID, api.WantFailed)
+		site.awaitWant(laterID, api.WantSatisfied)
+	})
+}

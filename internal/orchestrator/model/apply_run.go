@@ -146,6 +146,9 @@ func (s *State) retryOrFail(target *Target, run *Run, outcome RunOutcome, endedA
 	failure := WantOutcome{State: api.WantFailed, RunID: run.ID, Message: message}
 	// A want for which the failed trace is too old gets attempts of its own.
 	mayBeStale := len(run.Job.Sources)+len(run.OmittedInputs) > 0 || len(run.Inputs) > 0 && (len(s.Stale)+len(s.SourcePositions) > 0 || s.HasRemoteInputs)
+	if job, _ := s.activeJobs.FindJob(run.Partition); job != nil && !job.MatchesVersion(run.Job.CodeVersion) {
+		mayBeStale = true
+	}
 	if index := slices.IndexFunc(target.Wants, func(want *Want) bool {
 		isLater := want.NeedsCurrentInstance() && want.Position > cmp.Or(run.SourcePosition, run.Position)
 		return mayBeStale && isLater || want.Source == SourceStale && want.Position > run.Position
