@@ -174,6 +174,7 @@ Hashes from between eaad2ed and 4e80d14, and from between 95c02e4 and 4250d2a, n
 | [local-fleet](local-fleet.md) | How does `dev` manage ports, processes and links? |
 | [revocations-and-user-identity](revocations-and-user-identity.md) | Which revocations does a process enforce? |
 | [enrollment](enrollment.md) | How does a machine that nothing can dial get, renew and change its certificates? |
+| [enrolled-fleet-life](enrolled-fleet-life.md) | How does a site that nothing can dial survive changes and mistakes at headquarters, and how far does a revocation reach? |
 | [administration](administration.md) | How do revocations and users reach every site, survive a restore of headquarters, and record who acted? |
 
 ## Tests and reviews
