@@ -17,8 +17,8 @@ The error is `POLICY_VIOLATION`: after `OFFSET_OUT_OF_RANGE`, clients by default
 
 ## Other decisions
 
-- **Filtered offsets end with a transaction marker,** not an empty batch. From memory of its source, librdkafka takes a response without records for a truncated one. The empty batch was not tried.
-- **Each commit has all offsets of its group,** so the coordinator caches nothing and reads one event. A commit that passes only other commits is not stored, or an idle consumer would append forever.
+- **Filtered offsets end with a transaction marker,** not an empty batch. From memory of its source, librdkafka takes a response without records for a truncated one. Other clients [get neither](bug-kafka-marker-becomes-record.md).
+- **Each commit has all offsets of its group,** so the coordinator caches nothing and reads one event. The high watermark [omits trailing commits](bug-kafka-commit-not-stored.md), or an idle consumer would append forever.
 - **Nodes ask each other for their addresses,** and only while clients need them. The membership in Raft is unchanged.
 - **Idle partitions** are compared with one shared list of ends, and fetch sessions omit them. With 3,000 emulated sites and three nodes on a busy host, kcat read 371,526 events of 3,001
   partitions in 2.3 s without a gap. An idle kcat, which has no sessions, cost the three nodes 8% of one core, in one sample of 5 s.

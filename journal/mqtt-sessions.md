@@ -32,3 +32,15 @@ at once connects to another node would get a will that it has withdrawn. So a re
 
 The record keeps `token` and `acknowledged` before the oldest unacknowledged message, and adds `sent` and `unacknowledged`. A node of the previous release ignores those two, and only repeats messages.
 Saving each packet ID before its use would cost a commit per delivery, so a record reserves a range of them.
+
+## What the fencing costs
+
+The benchmark of `make bench-mqtt` with `--systems realmlog --idle-devices 0`: 1,000 devices at QoS 1. Its five nodes and the load shared three cores of a machine that other builds and tests
+kept busy, so the figures are far below those of [the idle machine](mqtt-ingestion.md#throughput), and noisy. The builds before and after the change alternated, four runs each.
+
+| In flight per device | Before, thousand messages/s | After | CPU s per million, before | After |
+| --- | --- | --- | --- | --- |
+| 1 | 31.9, 37.4, 31.5, 46.5 | 39.9, 37.0, 36.9, 36.9 | 46 to 72 | 56 to 60 |
+| 16 | 109, 112, 112, 119 | 82, 90, 113, 121 | 17.5 to 19.1 | 17.0 to 26.2 |
+
+The ranges overlap, so these runs neither show a cost nor exclude one of a tenth or two. The commit of each CONNECT is not measured.

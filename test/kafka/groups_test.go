@@ -32,6 +32,16 @@ func (f fixture) commitOffset(client *kgo.Client, group string, number int32, of
 	return kerr.ErrorForCode(response.Topics[0].Partitions[0].ErrorCode)
 }
 
+func (f fixture) fetchOffset(client *kgo.Client, group string, number int32) int64 {
+	request := kmsg.NewPtrOffsetFetchRequest()
+	request.Group = group
+	request.Topics = []kmsg.OffsetFetchRequestTopic{{Topic: orderTopic, Partitions: []int32{number}}}
+	response, err := request.RequestWith(f.newContext(), client)
+	require.NoError(f.t, err)
+	require.Zero(f.t, response.ErrorCode)
+	return response.Topics[0].Partitions[0].Offset
+}
+
 // idSet has the IDs that the members of a group have received.
 type idSet struct {
 	mutex sync.Mutex
@@ -108,6 +118,18 @@ func TestGroups(t *testing.T) {
 		require.EqualValues(t, 1, readVersion())
 	})
 
+	t.Run("an acknowledged commit is stored, and leaves no lag", func(t *testing.T) {
+		f := local.withTest(t)
+		tool := f.connectConsumer()
+		for round := range 2 {
+			f.appendEvents("hq/other", fmt.Sprint("omitted-", round), 3)
+			endOffset := f.listOffset(tool, orderTopic, 0, -1)
+			require.NoError(t, f.commitOffset(tool, "lag", 0, endOffset))
+			require.Equal(t, endOffset, f.fetchOffset(tool, "lag", 0))
+			require.Equal(t, endOffset, f.listOffset(tool, orderTopic, 0, -1))
+		}
+	})
+
 	t.Run("members share the partitions and miss nothing when the coordinator is killed", func(t *testing.T) {
 		f := local.withTest(t)
 		received := idSet{ids: map[string]bool{}}
@@ -136,4 +158,25 @@ func TestGroups(t *testing.T) {
 		leaving.Close()
 		received.waitForIDs(t, appendEverywhere("alone"))
 	})
+}
+
+func TestGroupReadsASiteThatIsAddedLaterFromItsStart(t *testing.T) {
+	f := startFleet(t, harness.Options{Shape: harness.Shape{Sites: 1, Nodes: 1, HQNodes: 1}})
+	f.Kill("site-01-1")
+	f.Wipe("hq-1", "site-01-1")
+	f.initializeRealm("hq")
+	f.appendEvents("hq/orders/a", "before the group", 1)
+	fromLatest := kgo.ConsumeResetOffset(kgo.NewOffset().AtEnd())
+	member := f.joinGroup("latest", orderTopic, fromLatest)
+	harness.WaitUntil(t, func(ctx context.Context) error {
+		_, err := f.NewClient("hq").ReadStream(ctx, api.ReadStreamRequest{Stream: "hq/consumer/kafka/latest"})
+		return err
+	})
+	member.Close()
+
+	f.initializeRealm("site-01")
+	early := f.appendEvents("site-01/orders/a", "early", 3)
+	f.WaitForMirror("hq", "site-01")
+	require.EqualValues(t, -1, f.fetchOffset(f.connectConsumer(), "latest", 0))
+	require.Equal(t, early, listIDs(f.pollRecords(f.joinGroup("latest", orderTopic, fromLatest), len(early))))
 }

@@ -58,7 +58,7 @@ func startRealmlog(ctx context.Context, o options) (cluster, error) {
 		}
 		defer store.Close()
 		for stored, err := range api.ReplayEvents(ctx, store, api.ReadEventsRequest{Realm: fleet.HQ}) {
-			if _, name := api.SplitStream(stored.Stream); err == nil && !strings.HasPrefix(name, "$") && !strings.HasPrefix(name, "build/") {
+			if _, name := api.SplitStream(stored.Stream); err == nil && !strings.HasPrefix(name, "$") && !strings.HasPrefix(name, "build/") && !strings.HasPrefix(name, api.MQTTSessionPrefix) {
 				err = visit(name, stored.Data)
 			}
 			if err != nil {

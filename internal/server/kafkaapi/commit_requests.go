@@ -12,13 +12,10 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/auth"
-	"github.com/kolvana/realmlog/internal/replay"
 )
 
 const (
 	maxCommitMetadataBytes = 4 << 10
-	// maxRedundantOffsets bounds how far a stored offset trails one that is acknowledged as equivalent.
-	maxRedundantOffsets = 1024
 	// ownPartition is that of the local realm, to which commits are appended.
 	ownPartition = 0
 )
@@ -35,7 +32,7 @@ type partitionCommit struct {
 func (c *connection) commitOffsets(ctx context.Context, request *kmsg.OffsetCommitRequest) kmsg.Response {
 	ctx, endCall := c.startCall(ctx)
 	defer endCall()
-	var list *replay.OriginList
+	var list originList
 	_, groupCode := c.checkGroup(ctx, request.Group, auth.RoleAppend)
 	if groupCode == 0 {
 		var err error
@@ -62,7 +59,7 @@ func (c *connection) commitOffsets(ctx context.Context, request *kmsg.OffsetComm
 		response.Topics = append(response.Topics, kmsg.OffsetCommitResponseTopic{Topic: topic.Topic, Partitions: results})
 	}
 	if len(commits) > 0 {
-		groupCode = c.storeCommits(ctx, request, commits)
+		groupCode = c.storeCommits(ctx, request, commits, len(list.Origins))
 	}
 	for _, commit := range commits {
 		commit.result.ErrorCode = groupCode
@@ -71,7 +68,7 @@ func (c *connection) commitOffsets(ctx context.Context, request *kmsg.OffsetComm
 }
 
 // resolveCommit sets the partition of commit, or returns an error code.
-func (c *connection) resolveCommit(list *replay.OriginList, topicName string, commit *partitionCommit) int16 {
+func (c *connection) resolveCommit(list originList, topicName string, commit *partitionCommit) int16 {
 	view, errorCode := c.findTopic(topicName)
 	switch {
 	case errorCode != 0:
@@ -86,7 +83,7 @@ func (c *connection) resolveCommit(list *replay.OriginList, topicName string, co
 }
 
 // storeCommits stores all of commits or none, and returns their error code.
-func (c *connection) storeCommits(ctx context.Context, request *kmsg.OffsetCommitRequest, commits []partitionCommit) int16 {
+func (c *connection) storeCommits(ctx context.Context, request *kmsg.OffsetCommitRequest, commits []partitionCommit, partitionCount int) int16 {
 	stream := c.findGroupStream(request.Group)
 	unlock, err := c.commits.lockGroup(ctx, stream)
 	if err != nil {
@@ -101,33 +98,15 @@ func (c *connection) storeCommits(ctx context.Context, request *kmsg.OffsetCommi
 	errorCode := c.updateGroup(ctx, request.Group, auth.RoleAppend, func(g *group, now time.Time) int16 {
 		return g.admitCommit(now, memberKey{request.MemberID, request.InstanceID}, request.Generation)
 	})
-	if errorCode != 0 || !slices.ContainsFunc(commits, func(commit partitionCommit) bool { return !c.isRedundant(ctx, offsets, &commit) }) {
+	isChanged := false
+	for _, commit := range commits {
+		isChanged = offsets.setOffset(commit.topic.name, commit.number, commit.offset, commit.metadata) || isChanged
+		offsets.addTopic(commit.topic.name, partitionCount)
+	}
+	if errorCode != 0 || !isChanged {
 		return errorCode
 	}
-	for _, commit := range commits {
-		offsets.setOffset(commit.topic.name, commit.number, commit.offset, commit.metadata)
-	}
 	return c.convertGroupError(request.Group, c.commits.writeOffsets(ctx, stream, offsets))
-}
-
-// isRedundant reports whether a consumer gets the same records from the stored offset as from that of commit.
-// Each stored commit moves the end of the own partition, which an idle consumer would otherwise commit again, forever.
-func (c *connection) isRedundant(ctx context.Context, offsets *groupOffsets, commit *partitionCommit) bool {
-	stored, isStored := offsets.Offsets[commit.topic.name][commit.number]
-	switch {
-	case !isStored || offsets.Metadata[commit.topic.name][commit.number] != commit.metadata:
-		return false
-	case stored == commit.offset:
-		return true
-	case commit.number != ownPartition || stored < 0 || commit.offset < stored || commit.offset-stored > maxRedundantOffsets:
-		return false
-	}
-	// The own partition has no IndexEpoch, so its offsets are cursors.
-	request := api.ReadEventsRequest{Filter: commit.topic.filter, After: api.Cursor(stored), Limit: int(commit.offset - stored)}
-	page, err := c.readPage(ctx, commit.partition, request)
-	return err == nil && int64(page.Cursor) >= commit.offset && !slices.ContainsFunc(page.Events, func(event api.Event) bool {
-		return int64(event.Cursor) <= commit.offset && !isProgressEvent(&event)
-	})
 }
 
 // convertGroupError returns 0 for nil. An unknown outcome makes the client find the coordinator and repeat its request.
@@ -155,7 +134,7 @@ func (c *connection) fetchOffsets(ctx context.Context, request *kmsg.OffsetFetch
 	response := request.ResponseKind().(*kmsg.OffsetFetchResponse)
 	offsets := new(groupOffsets)
 	if _, response.ErrorCode = c.checkGroup(ctx, request.Group, auth.RoleRead); response.ErrorCode == 0 {
-		response.ErrorCode = c.convertGroupError(request.Group, c.loadOffsets(ctx, request.Group, offsets))
+		response.ErrorCode = c.convertGroupError(request.Group, c.loadOffsets(ctx, request, offsets))
 	}
 	topics := request.Topics
 	if topics == nil {
@@ -167,10 +146,7 @@ func (c *connection) fetchOffsets(ctx context.Context, request *kmsg.OffsetFetch
 		results := make([]kmsg.OffsetFetchResponseTopicPartition, len(topic.Partitions))
 		for index, number := range topic.Partitions {
 			results[index] = kmsg.OffsetFetchResponseTopicPartition{
-				Partition: number, Offset: unknownOffset, LeaderEpoch: -1, Metadata: new(offsets.Metadata[topic.Topic][number]), ErrorCode: response.ErrorCode,
-			}
-			if offset, isStored := offsets.Offsets[topic.Topic][number]; isStored {
-				results[index].Offset = offset
+				Partition: number, Offset: offsets.findOffset(topic.Topic, number), LeaderEpoch: -1, Metadata: new(offsets.Metadata[topic.Topic][number]), ErrorCode: response.ErrorCode,
 			}
 			// A request that repeats a partition must not multiply its metadata.
 			delete(offsets.Metadata[topic.Topic], number)
@@ -180,11 +156,11 @@ func (c *connection) fetchOffsets(ctx context.Context, request *kmsg.OffsetFetch
 	return response
 }
 
-// loadOffsets sets offsets to those of the group of name, unless it fails.
-func (c *connection) loadOffsets(ctx context.Context, name string, offsets *groupOffsets) error {
+// loadOffsets sets offsets to those of the group of request, unless it fails.
+func (c *connection) loadOffsets(ctx context.Context, request *kmsg.OffsetFetchRequest, offsets *groupOffsets) error {
 	ctx, endCall := c.startCall(ctx)
 	defer endCall()
-	stream := c.findGroupStream(name)
+	stream := c.findGroupStream(request.Group)
 	unlock, err := c.commits.lockGroup(ctx, stream)
 	if err != nil {
 		return err
@@ -192,7 +168,42 @@ func (c *connection) loadOffsets(ctx context.Context, name string, offsets *grou
 	defer unlock()
 	stored, err := c.commits.readOffsets(ctx, stream)
 	if err == nil {
+		err = c.addRequestedTopics(ctx, request, stored)
+	}
+	if err == nil {
 		*offsets = *stored
 	}
 	return err
+}
+
+// addRequestedTopics stores the count of partitions with which the members of a group start to read a topic. It requires the lock of the group.
+func (c *connection) addRequestedTopics(ctx context.Context, request *kmsg.OffsetFetchRequest, offsets *groupOffsets) error {
+	var newTopics []string
+	for _, topic := range request.Topics {
+		if _, isKnown := offsets.InitialPartitionCounts[topic.Topic]; !isKnown && c.views[topic.Topic] != nil {
+			newTopics = append(newTopics, topic.Topic)
+		}
+	}
+	hasMembers := false
+	if len(newTopics) > 0 {
+		c.updateGroup(ctx, request.Group, auth.RoleAppend, func(g *group, _ time.Time) int16 {
+			hasMembers = len(g.members) > 0
+			return 0
+		})
+	}
+	if !hasMembers {
+		return nil
+	}
+	list, err := c.listOrigins(ctx)
+	if err != nil {
+		return err
+	}
+	for _, name := range newTopics {
+		offsets.addTopic(name, len(list.Origins))
+	}
+	// A full disk must not keep the members from reading. Their first commit stores the count.
+	if err := c.commits.writeOffsets(ctx, c.findGroupStream(request.Group), offsets); api.CodeOf(err) != api.CodeDiskFull {
+		return err
+	}
+	return nil
 }

@@ -22,18 +22,45 @@ type groupOffsets struct {
 	// Offsets and Metadata are by topic and partition. Metadata omits empty texts.
 	Offsets  map[string]map[int32]int64  `json:"offsets"`
 	Metadata map[string]map[int32]string `json:"metadata,omitempty"`
+	// InitialPartitionCounts has, by topic, the count of partitions when the group started to read it.
+	InitialPartitionCounts map[string]int `json:"initial_partition_counts,omitempty"`
 	// version and history are those of the event. The next commit expects them, so it cannot overwrite one that it has not read.
 	version api.Version
 	history api.HistoryID
 }
 
-func (o *groupOffsets) setOffset(topic string, number int32, offset int64, metadata string) {
+func (o *groupOffsets) setOffset(topic string, number int32, offset int64, metadata string) (isChanged bool) {
+	previous, isStored := o.Offsets[topic][number]
+	isChanged = !isStored || previous != offset || o.Metadata[topic][number] != metadata
 	setPartitionValue(&o.Offsets, topic, number, offset)
 	if metadata == "" {
 		delete(o.Metadata[topic], number)
 	} else {
 		setPartitionValue(&o.Metadata, topic, number, metadata)
 	}
+	return isChanged
+}
+
+// addTopic has no effect for a topic that the group has read before.
+func (o *groupOffsets) addTopic(topic string, partitionCount int) {
+	if o.InitialPartitionCounts == nil {
+		o.InitialPartitionCounts = map[string]int{}
+	}
+	if _, isKnown := o.InitialPartitionCounts[topic]; !isKnown {
+		o.InitialPartitionCounts[topic] = partitionCount
+	}
+}
+
+// findOffset returns 0 for an uncommitted partition that is newer than the group. With unknownOffset, a client
+// would by default start at the end, and skip what the new site had sent before the client noticed its partition.
+func (o *groupOffsets) findOffset(topic string, number int32) int64 {
+	if offset, isStored := o.Offsets[topic][number]; isStored {
+		return offset
+	}
+	if count, isKnown := o.InitialPartitionCounts[topic]; isKnown && int(number) >= count {
+		return 0
+	}
+	return unknownOffset
 }
 
 func setPartitionValue[T any](topics *map[string]map[int32]T, topic string, number int32, value T) {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -37,8 +38,11 @@ const (
 // connection serves the requests of one client in order. Only its goroutine modifies it.
 type connection struct {
 	*Server
-	conn   net.Conn
-	reader *bufio.Reader
+	// hidesControlRecords is true for a client that has sent version 3 of ApiVersions, as librdkafka does. Clients
+	// that never do include kafka-go and kafka-python 2.0, which return a control record to the application.
+	hidesControlRecords atomic.Bool
+	conn                net.Conn
+	reader              *bufio.Reader
 	// client is nil for a connection without a budget.
 	client *budget.Client
 	login  loginState
@@ -176,6 +180,7 @@ func (c *connection) writeFrame(frame []byte) error {
 func (c *connection) dispatchRequest(ctx context.Context, request kmsg.Request) (kmsg.Response, error) {
 	switch request := request.(type) {
 	case *kmsg.ApiVersionsRequest:
+		c.hidesControlRecords.Store(c.hidesControlRecords.Load() || request.Version >= 3)
 		return listVersions(request), nil
 	case *kmsg.SASLHandshakeRequest:
 		return c.startSASL(request)

@@ -7,6 +7,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/replay"
 )
@@ -44,6 +45,7 @@ func (c *connection) fetchRecords(ctx context.Context, request *kmsg.FetchReques
 				break
 			}
 		}
+		c.refuseUnwrittenOffsets(ctx, list, set.reads)
 		isReady, isBehind := c.recordReads(set.reads)
 		if (isReady || hasError) && !c.fetcher.hasBacklog && !set.hasBatches() {
 			_ = notify.Sleep(waiting, errorDelay)
@@ -63,10 +65,10 @@ func (c *connection) fetchRecords(ctx context.Context, request *kmsg.FetchReques
 	return nil, err
 }
 
-func (c *connection) listOriginsForFetch(ctx context.Context) (*replay.OriginList, error) {
+func (c *connection) listOriginsForFetch(ctx context.Context) (originList, error) {
 	f := &c.fetcher
 	if f.hasBacklog && time.Since(f.confirmedAt) < barrierInterval {
-		return c.config.Backend.ListOrigins(ctx, replay.OriginsRequest{Stale: true})
+		return c.requestOrigins(ctx, replay.OriginsRequest{Stale: true})
 	}
 	f.delayScan(ctx, len(f.entries))
 	f.confirmedAt = time.Now()
@@ -81,14 +83,14 @@ func (f *fetcher) delayScan(ctx context.Context, originCount int) {
 }
 
 // waitForOrigins returns the next list, or previous once waiting has ended.
-func (c *connection) waitForOrigins(waiting context.Context, previous *replay.OriginList, isBehind bool) (*replay.OriginList, error) {
-	request := replay.OriginsRequest{Stale: true, Previous: previous}
+func (c *connection) waitForOrigins(waiting context.Context, previous originList, isBehind bool) (originList, error) {
+	request := replay.OriginsRequest{Stale: true, Previous: previous.OriginList}
 	c.fetcher.delayScan(waiting, len(previous.Origins))
 	if isBehind {
 		request.Previous = nil
 		_ = notify.Sleep(waiting, mirrorPollInterval)
 	}
-	list, err := c.config.Backend.ListOrigins(waiting, request)
+	list, err := c.requestOrigins(waiting, request)
 	if err != nil && waiting.Err() != nil {
 		return previous, nil
 	}
@@ -96,7 +98,7 @@ func (c *connection) waitForOrigins(waiting context.Context, previous *replay.Or
 }
 
 // resolvePartition returns either the partition of e or an error code.
-func (e *fetchEntry) resolvePartition(list *replay.OriginList) (partition, int16) {
+func (e *fetchEntry) resolvePartition(list originList) (partition, int16) {
 	switch {
 	case e.topicCode != 0:
 		return partition{}, e.topicCode
@@ -107,7 +109,7 @@ func (e *fetchEntry) resolvePartition(list *replay.OriginList) (partition, int16
 }
 
 // selectReads returns the entries that may have events, starting at firstIndex. The parameter offsets replaces those of entries, by index.
-func (c *connection) selectReads(list *replay.OriginList, offsets map[int]int64) (reads []partitionRead, hasError bool) {
+func (c *connection) selectReads(list originList, offsets map[int]int64) (reads []partitionRead, hasError bool) {
 	f := &c.fetcher
 	f.scannedAt = time.Now()
 	for count := range f.entries {
@@ -129,6 +131,29 @@ func (c *connection) selectReads(list *replay.OriginList, offsets map[int]int64)
 	return reads, hasError
 }
 
+// refuseUnwrittenOffsets sets an error for each read beyond the end of its origin, where its consumer would silently skip the next events.
+func (c *connection) refuseUnwrittenOffsets(ctx context.Context, list originList, reads []partitionRead) {
+	isConfirmed := false
+	for index := range reads {
+		read := &reads[index]
+		cursor, err := read.decodeOffset(read.request.offset)
+		if err != nil || !read.isStarted || read.errorCode != 0 || !list.isUnwritten(read.request.number, cursor) {
+			continue
+		}
+		if !isConfirmed {
+			// The offset may be from a node that was ahead of list.
+			if list, err = c.listOrigins(ctx); err != nil {
+				return
+			}
+			isConfirmed = true
+		}
+		if list.isUnwritten(read.request.number, cursor) {
+			read.errorCode = c.convertReadError(read.partition, api.Errorf(api.CodeFailedPrecondition,
+				"offset %d is beyond the end offset %d; seek to an offset of this realm, or to a time", read.request.offset, read.findEndOffset()))
+		}
+	}
+}
+
 // recordReads reports whether there is something to answer, and whether this node lacks committed events of a partition.
 func (c *connection) recordReads(reads []partitionRead) (isReady, isBehind bool) {
 	f := &c.fetcher
@@ -140,6 +165,7 @@ func (c *connection) recordReads(reads []partitionRead) (isReady, isBehind bool)
 			f.hasBacklog = true
 			break
 		}
+		f.recordSkip(read)
 		f.firstIndex = read.entryIndex + 1
 		f.hasBacklog = f.hasBacklog || read.isCut
 		byteCount += len(read.batches)
@@ -160,7 +186,7 @@ func (c *connection) recordReads(reads []partitionRead) (isReady, isBehind bool)
 }
 
 // describeEntries returns all entries, or with isIncremental those that have changed.
-func (c *connection) describeEntries(list *replay.OriginList, reads []partitionRead, isIncremental bool) (topics []kmsg.FetchResponseTopic) {
+func (c *connection) describeEntries(list originList, reads []partitionRead, isIncremental bool) (topics []kmsg.FetchResponseTopic) {
 	entries := c.fetcher.entries
 	readsByEntry := make([]*partitionRead, len(entries))
 	for index := range reads {
@@ -186,7 +212,7 @@ func (c *connection) describeEntries(list *replay.OriginList, reads []partitionR
 }
 
 // describeResult takes a nil read for an idle partition.
-func (e *fetchEntry) describeResult(list *replay.OriginList, read *partitionRead) kmsg.FetchResponseTopicPartition {
+func (e *fetchEntry) describeResult(list originList, read *partitionRead) kmsg.FetchResponseTopicPartition {
 	found, errorCode := e.resolvePartition(list)
 	result := kmsg.FetchResponseTopicPartition{Partition: e.number, ErrorCode: errorCode, HighWatermark: unknownOffset, PreferredReadReplica: -1, RecordBatches: []byte{}}
 	if read != nil {
@@ -198,6 +224,12 @@ func (e *fetchEntry) describeResult(list *replay.OriginList, read *partitionRead
 	case read != nil && len(read.batches) > 0:
 		result.RecordBatches = read.batches
 		result.HighWatermark = max(found.findEndOffset(), read.nextOffset)
+	case e.offset != e.requestedOffset && e.offset >= found.findEndOffset():
+		// Only omitted events follow. kafka-go takes a response without records for a truncated one, unless it is at the high watermark.
+		result.HighWatermark = e.requestedOffset
+	case found.isSelected && e.offset <= found.encodeOffset(found.origin.End):
+		// A consumer that has passed saves of consumers is at the end too.
+		result.HighWatermark = max(found.findEndOffset(), e.offset)
 	default:
 		result.HighWatermark = found.findEndOffset()
 	}

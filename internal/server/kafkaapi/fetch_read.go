@@ -33,6 +33,8 @@ type partitionRead struct {
 	maxBytes int
 	// nextOffset is the offset of the fetch, and then the one that follows batches.
 	nextOffset int64
+	// hiddenSkip is set if batches lacks the marker for the omitted events that follow its records.
+	hiddenSkip offsetSkip
 
 	isStarted bool
 	// isCut is true if a limit has ended the read, and isBehind if this node lacks committed events.
@@ -185,13 +187,19 @@ func (c *connection) appendPages(ctx context.Context, read *partitionRead, set *
 			read.isBehind = page.Cursor < read.origin.End || read.origin.IsEndUnknown
 			break
 		}
-		if read.isCut = len(writer.data) > read.maxBytes/8*7 || time.Now().After(set.deadline); read.isCut {
+		// Without a marker, a response before the end needs a record.
+		canAnswer := len(writer.data) > 0 || c.hidesControlRecords.Load()
+		if read.isCut = len(writer.data) > read.maxBytes/8*7 || canAnswer && time.Now().After(set.deadline); read.isCut {
 			break
 		}
 	}
 	// A cursor beyond the end is not verified yet, so no marker may confirm it.
-	if examinedEnd := read.encodeOffset(min(request.After, read.origin.End)); examinedEnd > read.nextOffset {
-		writer.appendMarker(examinedEnd - 1)
+	if examinedEnd := read.encodeOffset(min(request.After, read.end)); examinedEnd > read.nextOffset {
+		if c.hidesControlRecords.Load() {
+			writer.appendMarker(examinedEnd - 1)
+		} else {
+			read.hiddenSkip = offsetSkip{from: read.nextOffset, to: examinedEnd}
+		}
 		read.nextOffset = examinedEnd
 	}
 	return nil

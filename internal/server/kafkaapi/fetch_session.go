@@ -33,13 +33,17 @@ type fetchEntry struct {
 	// topic is nil if topicCode is an error.
 	topic     *topicView
 	topicCode int16
-	offset    int64
-	maxBytes  int32
+	// offset is where the next read starts. Only omitted events are between requestedOffset and it.
+	offset, requestedOffset int64
+	maxBytes                int32
 	// reportedEnd is the high watermark of the last response that had the partition.
 	reportedEnd int64
 	// exhaustedEnd is a high watermark at which a read at offset has found nothing.
 	exhaustedEnd int64
 }
+
+// offsetSkip says that the events from offset from to just before offset to are omitted.
+type offsetSkip struct{ from, to int64 }
 
 // fetcher has the fetch state of a connection. It keeps one session (KIP-227), in which requests and responses omit idle partitions.
 type fetcher struct {
@@ -48,6 +52,8 @@ type fetcher struct {
 	sessionID, nextEpoch int32
 	indexes              map[entryKey]int
 	reservation          *budget.Reservation
+	// skips has the last skip of each partition that the client has got no marker for. It outlasts sessions.
+	skips map[entryKey]offsetSkip
 	// firstIndex is the entry that the next fetch reads first, so that the limit of a response starves no partition.
 	firstIndex int
 	// recordBytes is the mean length of recent records, or 0.
@@ -94,7 +100,7 @@ func (c *connection) applyRequest(request *kmsg.FetchRequest) (isIncremental boo
 		for _, requested := range topic.Partitions {
 			f.setEntry(fetchEntry{
 				entryKey: entryKey{topic.Topic, requested.Partition}, topic: view, topicCode: topicCode,
-				offset: requested.FetchOffset, maxBytes: requested.PartitionMaxBytes, reportedEnd: unknownOffset, exhaustedEnd: unknownOffset,
+				offset: requested.FetchOffset, requestedOffset: requested.FetchOffset, maxBytes: requested.PartitionMaxBytes, reportedEnd: unknownOffset, exhaustedEnd: unknownOffset,
 			})
 		}
 		addedBytes += (len(f.entries) - previousCount) * (sessionEntryBytes + len(topic.Topic))
@@ -117,7 +123,31 @@ func (f *fetcher) openSession(client *budget.Client) {
 	f.reservation = client.NewReservation(budget.Call)
 }
 
+// recordSkip spares the next fetches of a client without markers the events that read has omitted.
+func (f *fetcher) recordSkip(read *partitionRead) {
+	entry, skip := &f.entries[read.entryIndex], read.hiddenSkip
+	if read.errorCode != 0 {
+		// A fork can have removed the skipped events, while the client's own offset is valid.
+		delete(f.skips, entry.entryKey)
+		entry.offset = entry.requestedOffset
+		return
+	}
+	if skip.to == 0 {
+		return
+	}
+	if read.recordCount == 0 {
+		skip.from, entry.offset = entry.requestedOffset, skip.to
+	}
+	if f.skips == nil {
+		f.skips = map[entryKey]offsetSkip{}
+	}
+	f.skips[entry.entryKey] = skip
+}
+
 func (f *fetcher) setEntry(entry fetchEntry) {
+	if skip, exists := f.skips[entry.entryKey]; exists && skip.from == entry.offset {
+		entry.offset = skip.to
+	}
 	if index, exists := f.indexes[entry.entryKey]; exists {
 		entry.reportedEnd = f.entries[index].reportedEnd
 		f.entries[index] = entry

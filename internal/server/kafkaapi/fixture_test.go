@@ -55,6 +55,9 @@ func (b *generatedBackend) ListOrigins(ctx context.Context, request replay.Origi
 }
 
 func (b *generatedBackend) ReadEvents(_ context.Context, request api.ReadEventsRequest) (page api.EventPage, _ error) {
+	if request.Backward {
+		return api.EventPage{Events: []api.Event{{Cursor: request.After - 1}}}, nil
+	}
 	b.readCount.Add(1)
 	origins := b.list.Load().Origins
 	end := origins[slices.IndexFunc(origins, func(origin replay.OriginEnd) bool { return origin.Realm == request.Realm })].End

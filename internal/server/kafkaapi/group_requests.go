@@ -78,6 +78,10 @@ func (c *connection) joinGroup(ctx context.Context, request *kmsg.JoinGroupReque
 			return nil, ctx.Err()
 		}
 	}
+	// A client that has left before it got its member ID joins again with another. This member would hold partitions until its session timeout.
+	if _, isClosed := c.client.ReadInputState(); isClosed && response.ErrorCode == 0 && request.MemberID == "" && request.InstanceID == nil {
+		c.updateGroup(ctx, request.Group, auth.RoleAppend, func(g *group, now time.Time) int16 { return g.removeMember(now, memberKey{id: response.MemberID}) })
+	}
 	response.Version = request.Version
 	return &response, nil
 }

@@ -47,7 +47,7 @@ func (c *connection) findTopic(name string) (*topicView, int16) {
 }
 
 // findPartition returns either the partition with number or an error code. It must not be called concurrently.
-func (t *topicView) findPartition(list *replay.OriginList, number int32) (partition, int16) {
+func (t *topicView) findPartition(list originList, number int32) (partition, int16) {
 	if number < 0 || int(number) >= len(list.Origins) {
 		return partition{}, kerr.UnknownTopicOrPartition.Code
 	}
@@ -56,7 +56,11 @@ func (t *topicView) findPartition(list *replay.OriginList, number int32) (partit
 		scope := cmp.Or(t.filter.ResolveFor(realm).StreamPrefix, realm+"/")
 		t.isSelected = append(t.isSelected, t.filter.SelectsRealm(realm) && len(t.principal.ListPrefixes(auth.RoleRead, scope)) > 0)
 	}
-	return partition{topic: t, origin: &list.Origins[number], isSelected: t.isSelected[number]}, 0
+	found := partition{topic: t, origin: &list.Origins[number], end: list.Origins[number].End, isSelected: t.isSelected[number]}
+	if number == ownPartition {
+		found.end = list.ownEnd
+	}
+	return found, 0
 }
 
 // partition is the replay of one origin with the filter of a topic.
@@ -67,6 +71,8 @@ func (t *topicView) findPartition(list *replay.OriginList, number int32) (partit
 type partition struct {
 	topic  *topicView
 	origin *replay.OriginEnd
+	// end is the cursor of the high watermark. Only saves of consumers follow it up to origin.End.
+	end api.Cursor
 	// isSelected is false for a partition that is always empty for the user.
 	isSelected bool
 }
@@ -96,18 +102,20 @@ func (p partition) findEndOffset() int64 {
 	if !p.isSelected {
 		return 0
 	}
-	return p.encodeOffset(p.origin.End)
+	return p.encodeOffset(p.end)
 }
 
 // readPage reads the node's committed prefix, because the request has already passed a read barrier.
-// It repeats the read with a barrier of its own if the store cannot decide without one, or after staleReadTimeout.
+// It repeats the read with a barrier of its own if the store cannot decide without one, after staleReadTimeout, and if
+// the node has none of the committed events that follow. Only such a read asks the other nodes, as one with a full disk must.
 func (c *connection) readPage(ctx context.Context, p partition, request api.ReadEventsRequest) (api.EventPage, error) {
 	request.Realm = p.origin.Realm
 	request.Stale = true
 	staleCtx, cancel := context.WithTimeout(ctx, staleReadTimeout)
 	defer cancel()
 	page, err := c.config.Backend.ReadEvents(staleCtx, request)
-	if err != nil && ctx.Err() == nil && (api.CodeOf(err) == api.CodeUnavailable || staleCtx.Err() != nil) {
+	isBehind := err == nil && page.End && page.Cursor <= request.After && request.After < p.origin.End
+	if ctx.Err() == nil && (isBehind || err != nil && (api.CodeOf(err) == api.CodeUnavailable || staleCtx.Err() != nil)) {
 		request.Stale = false
 		page, err = c.config.Backend.ReadEvents(ctx, request)
 	}
@@ -122,14 +130,6 @@ func (c *connection) startCall(ctx context.Context) (_ context.Context, endCall 
 		releasePage()
 		cancel()
 	}
-}
-
-// listOrigins returns a list that has every event that was acknowledged before the call. After an error the
-// connection is closed, because a client leaves a broker that is cut off from its realm only then.
-func (c *connection) listOrigins(ctx context.Context) (*replay.OriginList, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	return c.config.Backend.ListOrigins(ctx, replay.OriginsRequest{})
 }
 
 // convertReadError returns the error code of a partition.

@@ -3,8 +3,6 @@ package kafkaapi
 import (
 	"context"
 	"time"
-
-	"github.com/kolvana/realmlog/internal/replay"
 )
 
 // readAheadLifetime is how long the records of a readAhead wait for their fetch.
@@ -21,7 +19,7 @@ type readAhead struct {
 }
 
 // startReadAhead reads what follows answered, unless memory is scarce.
-func (c *connection) startReadAhead(ctx context.Context, list *replay.OriginList, answered []partitionRead, maxBytes int32) {
+func (c *connection) startReadAhead(ctx context.Context, list originList, answered []partitionRead, maxBytes int32) {
 	nextOffsets := make(map[int]int64, len(answered))
 	for index := range answered {
 		nextOffsets[answered[index].entryIndex] = answered[index].nextOffset

@@ -60,6 +60,7 @@ func (w *batchWriter) appendEvent(event *api.Event, offset int64, maxBytes int) 
 
 // appendMarker moves a consumer past offset without a record. An empty batch would too,
 // but librdkafka takes a response without any record for one that was too long, and finally reports an error.
+// It also makes kafka-go return to offset 1, and kafka-python 2.0 raise an exception.
 func (w *batchWriter) appendMarker(offset int64) {
 	w.finishBatch(0)
 	w.startBatch(offset, -1)

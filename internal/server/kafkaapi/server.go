@@ -52,6 +52,7 @@ type Server struct {
 	brokers  *brokerDirectory
 	groups   *groupTable
 	commits  commitStore
+	ownEnds  ownEndCache
 	warnings rate.Sometimes
 }
 
