@@ -12,6 +12,8 @@ const (
 	Replication
 	// CatchUp sends a backlog to another realm, or receives and verifies one.
 	CatchUp
+	// ExportScan selects the events for a realm that receives a part of a log. Its cost is the product of links and events.
+	ExportScan
 	// Replay serves history to a client.
 	Replay
 	// Indexing indexes a backlog. A read by stream indexes what it needs, so only builds wait for it.
@@ -35,6 +37,7 @@ var classes = [ClassCount]struct {
 	CriticalTransfer: {"critical_transfer", 64},
 	Replication:      {"replication", 16},
 	CatchUp:          {"catch_up", 8},
+	ExportScan:       {"export_scan", 8},
 	Replay:           {"replay", 16},
 	Indexing:         {"indexing", 2},
 	Repair:           {"repair", 2},

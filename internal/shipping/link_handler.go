@@ -141,6 +141,7 @@ func (h *linkHandler) ServeTransfer(ctx context.Context, carried *link.Link, str
 		return h.store.Scheduler().Pace(ctx, selectClass(), byteCount)
 	}}
 	options.Schedule = func(step func() (int, error)) error { return h.store.Scheduler().Run(ctx, selectClass(), step) }
+	options.ScheduleScan = func(step func() (int, error)) error { return h.store.Scheduler().Run(ctx, background.ExportScan, step) }
 	if carried.ID.Dialed {
 		options.TailDelay = uploadTailDelay
 	}

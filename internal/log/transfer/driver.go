@@ -22,6 +22,8 @@ type ServeOptions struct {
 	Pace func(ctx context.Context, byteCount int) error
 	// Schedule, unless nil, may block before it calls step, which packs a sealed block. Calls are concurrent.
 	Schedule func(step func() (byteCount int, err error)) error
+	// ScheduleScan is like Schedule, for a step of a Filter that scans more than a short live tail.
+	ScheduleScan func(step func() (byteCount int, err error)) error
 }
 
 // closeTimeout is how long a failed sender waits for the receiver to close first.
@@ -32,7 +34,7 @@ const closeTimeout = 5 * time.Second
 // receiver ends the stream. resolve returns the log for a requested name.
 func Serve(ctx context.Context, conn io.ReadWriteCloser, resolve func(name string) (Source, error), options ServeOptions) error {
 	driver := &senderDriver{conn: conn, options: options, sender: NewSender(resolve, options.TailDelay), received: make(chan struct{}, 1)}
-	driver.sender.schedule = options.Schedule
+	driver.sender.schedule, driver.sender.scheduleScan = options.Schedule, options.ScheduleScan
 	driver.sender.lanes.workers = new(workerGroup)
 	defer driver.sender.lanes.workers.stop()
 	var reader sync.WaitGroup

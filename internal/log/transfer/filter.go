@@ -14,6 +14,14 @@ import (
 // Each costs the receiving realm a sync on every node and a watermark.
 const hiddenTailDelay = 2 * time.Second
 
+const (
+	// maxLiveScanPositions bounds the scan that bypasses ServeOptions.ScheduleScan. Every link scans the same events, so
+	// the cost of such scans is at most this many positions per link and tail delay, whatever the rate of appends.
+	maxLiveScanPositions = 256
+	// scanStepPositions keeps a step of ServeOptions.ScheduleScan to a few milliseconds.
+	scanStepPositions = 8192
+)
+
 // Subscriber describes a receiver that accepts a filtered log.
 type Subscriber struct {
 	// ID changes whenever the receiving realm is bootstrapped or restored.
@@ -83,7 +91,7 @@ type ScanResult struct {
 
 // queueFiltered is queueBatch beyond the verbatim end.
 func (s *Sender) queueFiltered(now time.Time, end api.Position) error {
-	result, err := s.filter.Scan(eventlog.Range{First: s.request.first, Last: min(end, s.request.until)})
+	result, err := s.scanBatch(eventlog.Range{First: s.request.first, Last: min(end, s.request.until)})
 	if err != nil || result.IsEmpty {
 		return err
 	}
@@ -111,6 +119,24 @@ func (s *Sender) queueFiltered(now time.Time, end api.Position) error {
 		return err
 	}
 	return s.packBatch(kindPackedFilteredBatch, end, header)
+}
+
+// scanBatch is Filter.Scan, in steps of scheduleScan unless positions is a short live tail.
+func (s *Sender) scanBatch(positions eventlog.Range) (result ScanResult, err error) {
+	if s.scheduleScan == nil || positions.Last < positions.First+maxLiveScanPositions {
+		return s.filter.Scan(positions)
+	}
+	for {
+		step := eventlog.Range{First: positions.First, Last: min(positions.Last, positions.First+scanStepPositions-1)}
+		err = s.scheduleScan(func() (_ int, err error) {
+			result, err = s.filter.Scan(step)
+			return 0, err
+		})
+		if err != nil || result.Next <= step.Last || step.Last == positions.Last {
+			return result, err
+		}
+		positions.First = result.Next
+	}
 }
 
 // setBatch queues batch, which is a batch message of messageBytes and its blocks.

@@ -68,8 +68,8 @@ type Sender struct {
 	packing shareController
 	// accumulatedShare spreads the packed blocks evenly.
 	receiverShare, accumulatedShare Share
-	// schedule is ServeOptions.Schedule.
-	schedule func(step func() (int, error)) error
+	// These are ServeOptions.Schedule and ServeOptions.ScheduleScan.
+	schedule, scheduleScan func(step func() (int, error)) error
 
 	// buffer[bufferOffset:] waits for credit.
 	buffer                 []byte

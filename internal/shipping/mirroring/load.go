@@ -30,7 +30,7 @@ func (s *Set) MeasureLoad(now time.Time) plan.LoadReport {
 	return s.load.meter.Update(now, plan.LoadTotals{
 		WorkBytes:    float64(s.load.linkBytes.Load()) + plan.FollowerWeight*float64(s.load.peerBytes.Load()),
 		Cost:         costs[background.CriticalTransfer] + costs[background.Replication] + costs[background.CatchUp],
-		OtherCost:    costs[background.Replay] + costs[background.Repair] + costs[background.Upload],
+		OtherCost:    costs[background.ExportScan] + costs[background.Replay] + costs[background.Repair] + costs[background.Upload],
 		AllowedCores: scheduler.Rate(), FreeBytes: s.store.CountSpareBytes(),
 	})
 }
