@@ -174,14 +174,15 @@ func (g *group) updateState(ctx context.Context, change func(next *state) error)
 }
 
 func (g *group) appendChange(ctx context.Context, next state) error {
-	data, err := encodeChange(&g.state, &next)
-	if data == nil {
+	parts, err := encodeChange(&g.state, &next)
+	if err != nil || parts == nil {
 		return err
 	}
-	results, err := g.store.Append(ctx, api.StreamAppend{
-		Stream: g.streamName(), ExpectedVersion: g.state.version, ExpectedHistory: g.history,
-		Events: []api.NewEvent{{ID: api.NewID(), Type: recordEventType, Data: data}},
-	})
+	events := make([]api.NewEvent, len(parts))
+	for index, data := range parts {
+		events[index] = api.NewEvent{ID: api.NewID(), Type: recordEventType, Data: data}
+	}
+	results, err := g.store.Append(ctx, api.StreamAppend{Stream: g.streamName(), ExpectedVersion: g.state.version, ExpectedHistory: g.history, Events: events})
 	if err == nil {
 		err = g.pinHistory(ctx, results[0].History)
 	}

@@ -1,6 +1,7 @@
 package consumergroup
 
 import (
+	"cmp"
 	"encoding/json"
 	"maps"
 	"slices"
@@ -28,6 +29,7 @@ func IsProgressEvent(event *api.Event) bool {
 }
 
 // record is the data of an event of a group's stream: the difference from the previous state, or from none.
+// A change may take several records of one append, so a reader applies all records up to the last one.
 type record struct {
 	IsSnapshot bool               `json:"snapshot,omitzero"`
 	Settings   *api.GroupSettings `json:"settings,omitzero"`
@@ -66,6 +68,12 @@ func buildRecord(before, after *state) record {
 	return change
 }
 
+func buildSnapshot(current *state) record {
+	snapshot := buildRecord(&state{}, current)
+	snapshot.IsSnapshot, snapshot.Settings, snapshot.PassedLosses = true, current.settings, current.passedLosses
+	return snapshot
+}
+
 func subtractMap[Value comparable](entries, known map[string]Value) map[string]Value {
 	changed := maps.Clone(entries)
 	maps.DeleteFunc(changed, func(key string, value Value) bool {
@@ -75,18 +83,48 @@ func subtractMap[Value comparable](entries, known map[string]Value) map[string]V
 	return changed
 }
 
-// encodeChange returns nil if after equals before.
-func encodeChange(before, after *state) ([]byte, error) {
+// encodeChange returns the data of the events of one append, or nil if after equals before.
+func encodeChange(before, after *state) ([][]byte, error) {
 	change := buildRecord(before, after)
 	needsSnapshot := before.settings != after.settings || !slices.Equal(before.passedLosses, after.passedLosses)
 	if !needsSnapshot && len(change.Members)+len(change.Removed)+len(change.Origins)+len(change.Shards) == 0 {
 		return nil, nil
 	}
-	if needsSnapshot || (before.version+1)%snapshotInterval == 0 {
-		change = buildRecord(&state{}, after)
-		change.IsSnapshot, change.Settings, change.PassedLosses = true, after.settings, after.passedLosses
+	if needsSnapshot {
+		change = buildSnapshot(after)
 	}
-	return json.Marshal(change)
+	// freeCount records precede the next version at which readers start.
+	freeCount := int(snapshotInterval - 1 - (before.version+snapshotInterval)%snapshotInterval)
+	if freeCount > 0 {
+		if parts, err := encodeRecord(change); err != nil || len(parts) <= freeCount {
+			return parts, err
+		}
+	}
+	parts, err := encodeRecord(buildSnapshot(after))
+	if len(parts) > snapshotInterval {
+		return nil, api.Errorf(api.CodeTooLarge, "the state of the group needs %d events; the limit is %d", len(parts), snapshotInterval)
+	}
+	return append(slices.Repeat([][]byte{[]byte("{}")}, freeCount), parts...), err
+}
+
+// encodeRecord returns change as one record or, if that exceeds api.MaxEventBytes, as several that divide its shards.
+func encodeRecord(change record) ([][]byte, error) {
+	data, err := json.Marshal(change)
+	if err != nil || len(data) <= api.MaxEventBytes {
+		return [][]byte{data}, err
+	}
+	first, second := change, record{}
+	switch count := len(change.Shards); {
+	case count > 1:
+		first.Shards, second.Shards = change.Shards[:count/2], change.Shards[count/2:]
+	case count == 1 && (change.IsSnapshot || len(change.Members)+len(change.Removed)+len(change.Origins) > 0):
+		first.Shards, second.Shards = nil, change.Shards
+	default:
+		return [][]byte{data}, nil // The store refuses it.
+	}
+	firstParts, firstErr := encodeRecord(first)
+	secondParts, secondErr := encodeRecord(second)
+	return append(firstParts, secondParts...), cmp.Or(firstErr, secondErr)
 }
 
 // applyEvent reports whether event is a valid next record. If not, s is undefined.

@@ -55,7 +55,7 @@ func requireSameSettings(name string, given api.GroupSettings, stored *api.Group
 	return api.Errorf(api.CodeFailedPrecondition, "group %q has the settings %s; give the same, or use another name", name, encoded)
 }
 
-// maxStreamShardPoints keeps a snapshot within api.MaxEventBytes, at about 20 bytes per point.
+// maxStreamShardPoints keeps a snapshot within api.MaxAppendBytes. A point takes about 20 bytes, and at most 135.
 const maxStreamShardPoints = 45_000
 
 // checkStateSize refuses a new group whose shards could each have their own token with too many origins.
