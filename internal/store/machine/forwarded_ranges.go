@@ -2,6 +2,7 @@ package machine
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/bincodec"
@@ -16,6 +17,9 @@ import (
 
 // maxForwardedPositions is the length of a range from which its stored blocks are cheaper than its events.
 const maxForwardedPositions = 1024
+
+// maxConcurrentChunks bounds the reads of remote blocks for one page. The size of each is unknown until it has arrived.
+const maxConcurrentChunks = 8
 
 // appendRangeRequest appends the body of requestRange.
 func appendRangeRequest(buffer []byte, request *indexedlog.RangeRequest) []byte {
@@ -62,33 +66,34 @@ func encodeRangeResponse(last api.Position, events []api.Event) []byte {
 	return bincodec.AppendList(binary.AppendUvarint(make([]byte, 0, byteCount), uint64(last)), events, appendPageEvent)
 }
 
-// readRemoteChunks reads the first chunk of each input that is on other nodes, all at once.
-// After an error, fillPage repeats the read if the page needs it.
+// readRemoteChunks reads the first chunk of the inputs that are on other nodes, at once, up to about one and a half pages.
+// The earliest inputs have precedence. For the others, and after an error, fillPage reads the chunk if the page needs it.
 func (m *merger) readRemoteChunks() {
-	var inputs []*mergeInput
-	var calls []holderCall
-	var prefixes []logPrefix
-	for _, input := range m.inputs {
-		if !input.log.IsLocal(eventlog.Range{First: input.findNext(), Last: input.findNext()}) {
-			inputs, calls = append(inputs, input), append(calls, m.newRangeCall(input))
-			if len(calls[len(calls)-1].nodes) > 0 {
-				prefixes = append(prefixes, logPrefix{input.source, input.first - 1})
-			}
-		}
-	}
+	inputs := slices.DeleteFunc(slices.Clone(m.inputs), func(input *mergeInput) bool {
+		return input.log.IsLocal(eventlog.Range{First: input.findNext(), Last: input.findNext()})
+	})
 	if len(inputs) == 0 {
 		return
 	}
+	slices.SortFunc(inputs, m.compareInputs)
+	calls := make([]holderCall, len(inputs))
+	var prefixes []logPrefix
+	for index, input := range inputs {
+		if calls[index] = m.newRangeCall(input); len(calls[index].nodes) > 0 {
+			prefixes = append(prefixes, logPrefix{input.source, input.first - 1})
+		}
+	}
+	maxBytes := m.maxBytes + m.maxBytes/2
 	m.view.preloadLineages(prefixes)
-	m.view.machine.callHolders(calls)
+	m.view.callHolders(calls, maxBytes)
 	var declined []*mergeInput
 	for index, input := range inputs {
 		if call := &calls[index]; len(call.nodes) == 0 || call.isAnswered && !m.takeRangeResponse(input, call.response) {
 			declined = append(declined, input)
 		}
 	}
-	m.view.machine.config.Resources.RunRemoteReads(len(declined), func(index int) {
-		if attempt := *declined[index]; m.readChunk(&attempt) == nil {
+	m.view.machine.runWorkers(len(declined), maxConcurrentChunks, func(index int) {
+		if attempt := *declined[index]; m.bufferedBytes.Load() < int64(maxBytes) && m.readChunk(&attempt) == nil {
 			*declined[index] = attempt
 		}
 	})
@@ -122,5 +127,6 @@ func (m *merger) takeRangeResponse(input *mergeInput, response []byte) bool {
 	}
 	input.chunkEvents, _ = m.computeChunkLimits(input)
 	input.matches, input.first = events, examined.Last+1
+	m.bufferedBytes.Add(countEventBytes(events))
 	return true
 }

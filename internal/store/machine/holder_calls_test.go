@@ -31,6 +31,8 @@ type spreadRealm struct {
 	nodes     map[string]*machinetest.Node
 	deadNodes []string
 	callCount atomic.Int64
+	// responseBytes is the sum of the responses to all calls.
+	responseBytes atomic.Int64
 }
 
 func newSpreadRealm(t *testing.T) *spreadRealm {
@@ -55,6 +57,7 @@ func (r *spreadRealm) callPeers(nodes placement.Copyset, request []byte) (_ []by
 		}
 		response, err := r.nodes[name].ServeSegmentRequest(request)
 		if err == nil {
+			r.responseBytes.Add(int64(len(response)))
 			return response, nil
 		}
 		failures = errors.Join(failures, err)

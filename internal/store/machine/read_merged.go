@@ -5,6 +5,7 @@ import (
 	"container/heap"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/event"
@@ -15,6 +16,8 @@ const (
 	// minChunkEvents and minChunkBytes bound from below what one read of a source asks for.
 	minChunkEvents = 16
 	minChunkBytes  = 256 << 10
+	// maxBufferedPages bounds merger.bufferedBytes, in units of merger.maxBytes.
+	maxBufferedPages = 2
 	// maxEmptyReads bounds the work for a page whose filter matches little.
 	maxEmptyReads = 16
 )
@@ -34,6 +37,8 @@ type merger struct {
 	byteCount, maxBytes int
 	// expectedCount is the length of the page, if it is known.
 	expectedCount int
+	// bufferedBytes is the payload of the matches of all inputs.
+	bufferedBytes atomic.Int64
 }
 
 type mergeInput struct {
@@ -228,8 +233,31 @@ func (m *merger) fillPage() error {
 		if err := m.advanceInput(input); err != nil {
 			return err
 		}
+		if m.bufferedBytes.Load()/maxBufferedPages > int64(m.maxBytes) && input != m.inputs[0] {
+			m.discardMatches(input)
+		}
 	}
 	return nil
+}
+
+// discardMatches returns the matches of input to its scan. Its cursor stays that of the first one, so it is read again only for the page.
+func (m *merger) discardMatches(input *mergeInput) {
+	switch {
+	case len(input.matches) == 0:
+	case m.request.Backward:
+		input.last = input.matches[0].Position
+	default:
+		input.first = input.matches[0].Position
+	}
+	m.bufferedBytes.Add(-countEventBytes(input.matches))
+	input.matches = nil
+}
+
+func countEventBytes(events []api.Event) (byteCount int64) {
+	for index := range events {
+		byteCount += int64(len(events[index].Data) + len(events[index].Metadata))
+	}
+	return byteCount
 }
 
 // advanceInput restores the heap after events were taken from its first input.
@@ -253,6 +281,7 @@ func (m *merger) readChunk(input *mergeInput) (err error) {
 	maxEvents, maxBytes := m.computeChunkLimits(input)
 	input.chunkEvents = maxEvents
 	input.matches, err = input.read(maxEvents, maxBytes)
+	m.bufferedBytes.Add(countEventBytes(input.matches))
 	return err
 }
 
@@ -263,12 +292,14 @@ func (m *merger) computeChunkLimits(input *mergeInput) (maxEvents, maxBytes int)
 	if m.expectedCount == 0 {
 		maxEvents = min(maxEvents, max(2*input.chunkEvents, maxEvents/len(m.inputs), minChunkEvents))
 	}
-	return maxEvents, max((m.maxBytes-m.byteCount)/len(m.inputs), min(m.maxBytes, minChunkBytes))
+	// Only the shares of all inputs are sure to fit, so a larger chunk needs room.
+	unusedBytes := m.maxBytes - int(m.bufferedBytes.Load())
+	return maxEvents, max((m.maxBytes-m.byteCount)/len(m.inputs), min(unusedBytes, minChunkBytes), 1)
 }
 
 // takeSpan moves the matches in the current span of input to the page.
 func (m *merger) takeSpan(input *mergeInput) {
-	count := 0
+	count, previousBytes := 0, m.byteCount
 	for maxCount := min(len(input.matches), m.request.Limit-len(m.events)); count < maxCount && m.byteCount < m.maxBytes; count++ {
 		match := &input.matches[count]
 		ordinal := uint64(match.Position - input.base)
@@ -283,6 +314,15 @@ func (m *merger) takeSpan(input *mergeInput) {
 		m.events = append(slices.Grow(m.events, max(0, m.expectedCount-len(m.events))), input.matches[:count]...)
 	}
 	input.matches = input.matches[count:]
+	m.bufferedBytes.Add(int64(previousBytes - m.byteCount))
+}
+
+// compareInputs orders by cursor, in the direction of request.
+func (m *merger) compareInputs(left, right *mergeInput) int {
+	if m.request.Backward {
+		return cmp.Compare(right.cursor, left.cursor)
+	}
+	return cmp.Compare(left.cursor, right.cursor)
 }
 
 // The following methods implement heap.Interface.
@@ -290,7 +330,7 @@ func (m *merger) takeSpan(input *mergeInput) {
 func (m *merger) Len() int { return len(m.inputs) }
 
 func (m *merger) Less(i, j int) bool {
-	return (m.inputs[i].cursor < m.inputs[j].cursor) != m.request.Backward
+	return m.compareInputs(m.inputs[i], m.inputs[j]) < 0
 }
 
 func (m *merger) Swap(i, j int) { m.inputs[i], m.inputs[j] = m.inputs[j], m.inputs[i] }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/kolvana/realmlog/api"
@@ -111,7 +112,7 @@ func (v *View) copyRemoteLineages(cache *readCache, prefixes []logPrefix) {
 			calls[index], segments[index] = holderCall{nodes: segment.Nodes, request: segment.newLineageRequest()}, segment
 		}
 	}
-	v.machine.callHolders(calls)
+	v.callHolders(calls, math.MaxInt)
 	for index, call := range calls {
 		if call.isAnswered {
 			cache.findLineage(&prefixes[index].found).takeResponse(call.response, segments[index].End.Position)

@@ -29,6 +29,8 @@ const (
 	// requestBatch is followed only by a list of requests about one log each. It needs format version 3, as does requestRange.
 	requestBatch
 	requestRange
+	// requestLimitedBatch is requestBatch with a preceding limit for the bytes of its results. It needs format version 4.
+	requestLimitedBatch
 )
 
 const maxRunBytes = 32 << 20
@@ -45,8 +47,8 @@ func (m *Machine) ServeSegmentRequest(request []byte) ([]byte, error) {
 	if IsUplinkRequest(request) {
 		return m.callUplink(request[1:])
 	}
-	if bytes.HasPrefix(request, []byte{requestBatch}) {
-		return m.serveBatch(bincodec.NewReader(request[1:]))
+	if bytes.HasPrefix(request, []byte{requestBatch}) || bytes.HasPrefix(request, []byte{requestLimitedBatch}) {
+		return m.serveBatch(bincodec.NewReader(request))
 	}
 	return m.serveLogRequest(request)
 }
