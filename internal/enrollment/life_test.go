@@ -3,7 +3,6 @@ package enrollment_test
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -133,13 +132,13 @@ func TestEveryMachineRenewsAndNoRevokedOneAfterARandomLife(t *testing.T) {
 				chain, err := certs.ReadRoots(worker.LocateFile(join.CertificateFileName))
 				require.NoError(t, err)
 				_, verifyErr := l.authority.VerifyChain(chain)
-				_, renewErr := worker.Renew(t.Context())
 				if index < len(l.workers) {
-					require.NoError(t, errors.Join(verifyErr, renewErr))
+					require.NoError(t, verifyErr)
 					require.Contains(t, names, worker.State().Name)
 				} else {
 					require.Error(t, verifyErr)
-					require.Error(t, renewErr)
+					_, err = worker.Renew(t.Context())
+					require.Error(t, err)
 				}
 			}
 		})

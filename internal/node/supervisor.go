@@ -8,6 +8,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/auth"
+	"github.com/kolvana/realmlog/internal/consensus"
 	"github.com/kolvana/realmlog/internal/shipping/health"
 )
 
@@ -45,10 +46,16 @@ func (n *node) checkVoters() error {
 	if n.config.Supervisor == nil {
 		return nil
 	}
-	return n.config.Supervisor.CheckVoters(n.listDurableMembers)
+	return n.config.Supervisor.CheckVoters(func() []api.Member { return listCommittedMembers(n.store.Consensus().Status()) })
 }
 
-func (n *node) listDurableMembers() []api.Member { return n.store.Consensus().Status().DurableMembers }
+// listCommittedMembers returns nil for a node without a realm, whose status has the configured members as voters.
+func listCommittedMembers(status consensus.Status) []api.Member {
+	if !status.Bootstrapped {
+		return nil
+	}
+	return status.DurableMembers
+}
 
 func (n *node) checkCertificates() (problems []api.HealthProblem, otherExpiry time.Time) {
 	check := &n.certificateCheck

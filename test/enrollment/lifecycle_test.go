@@ -33,11 +33,11 @@ func (f fixture) waitForOutput(realm, expected string, arguments ...string) {
 	})
 }
 
-func (m *machine) waitForFile(t *testing.T, name, expected string) {
+func (m *machine) waitForState(t *testing.T, expected string) {
 	t.Helper()
 	harness.WaitUntil(t, func(context.Context) error {
-		if content, err := os.ReadFile(filepath.Join(m.directory, name)); !strings.Contains(string(content), expected) {
-			return fmt.Errorf("%s lacks %q: %w", name, expected, err)
+		if content, err := os.ReadFile(filepath.Join(m.directory, "machine.json")); !strings.Contains(string(content), expected) {
+			return fmt.Errorf("machine.json lacks %q: %w", expected, err)
 		}
 		return nil
 	})
@@ -102,7 +102,7 @@ func TestRunningNodeFollowsHeadquartersAndSurvivesItsMistakes(t *testing.T) {
 	f.reconfigureHeadquarters(func(config *node.Config) {
 		config.Enrollment.Addresses, config.Enrollment.Site = []string{movedAddress}, map[string]any{"listen": map[string]any{"mqtt": used.Addr().String()}}
 	})
-	member.waitForFile(t, "node.yaml", used.Addr().String())
+	member.waitForState(t, used.Addr().String())
 	member.kill()
 	f.startMachine(member)
 	f.waitForReplay(running)
@@ -112,7 +112,7 @@ func TestRunningNodeFollowsHeadquartersAndSurvivesItsMistakes(t *testing.T) {
 	f.reconfigureHeadquarters(func(config *node.Config) {
 		config.Enrollment.Addresses, config.Enrollment.Site = []string{finalAddress}, nil
 	})
-	member.waitForFile(t, "node.yaml", finalAddress)
+	member.waitForState(t, finalAddress)
 	f.reconfigureHeadquarters(func(config *node.Config) { config.Listen.Link = finalAddress })
 	f.waitForReplay(running)
 

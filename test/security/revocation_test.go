@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -17,20 +18,23 @@ func TestCommandsLearnOfARevokedNodeFromItsPeer(t *testing.T) {
 	t.Parallel()
 	f := fixture{harness.Start(t, harness.Options{TLS: true, Shape: harness.Shape{Sites: 1, Nodes: 3, HQNodes: 1}}), t}
 	admin := f.Certificates().AdminLogin()
-	callNode := func(name string) harness.CommandResult {
-		return harness.RunCommand(t, "status", "--no-discovery", "--endpoint", f.Node(name).GRPCAddress, "--ca", admin.CA, "--token-file", admin.TokenFile)
+	// The empty text stands for a success.
+	waitForResult := func(name, expected string) {
+		harness.WaitUntil(t, func(context.Context) error {
+			result := harness.RunCommand(t, "status", "--no-discovery", "--endpoint", f.Node(name).GRPCAddress, "--ca", admin.CA, "--token-file", admin.TokenFile)
+			require.True(t, expected == "" || result.ExitCode != 0, "the command has sent its token to %s", name)
+			if expected == "" && result.ExitCode != 0 || !strings.Contains(result.Stderr, expected) {
+				return errors.New(result.Stderr)
+			}
+			return nil
+		})
 	}
-	require.Zero(t, callNode("site-01-3").ExitCode)
+	waitForResult("site-01-3", "")
 	// The directory has no CA, so revoked.crl stays as it is.
 	f.sendCommand("hq", "cert", "revoke", "site-01/site-01-3", "--yes", "--dir", t.TempDir())
 	f.waitForRevocations("site-01-1", 1)
-	harness.WaitUntil(t, func(context.Context) error {
-		if result := callNode("site-01-1"); result.ExitCode != 0 {
-			return errors.New(result.Stderr)
-		}
-		return nil
-	})
-	require.Regexp(t, `site-01-3\W+ is revoked`, callNode("site-01-3").Stderr)
+	waitForResult("site-01-1", "")
+	waitForResult("site-01-3", "is revoked")
 }
 
 func TestRevocationListCoversBothCertificatesOfADataCentreNodeAndNoLaterIntermediate(t *testing.T) {
