@@ -8,6 +8,6 @@ An independent model tester (operator tools) found it. Headquarters had the bloc
 
 **Tests.** `TestSurvivorRepairsItsOwnLogFromAnotherRealm`.
 
-`TestVerifyRepairsDamageAndFailsWhenNoPeerCan` now cuts its site off, because a linked one repairs itself.
+`TestVerifyRepairsDamageAndFailsWhenNoPeerCan` now cuts its site off for the failure, and then requires the repair.
 
 **Cost.** While such a block stalls the replay, the commands wait 20 s longer. If no source has it, they still fail, and name its positions.

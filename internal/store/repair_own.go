@@ -13,6 +13,7 @@ import (
 	"github.com/kolvana/realmlog/internal/log/archive"
 	"github.com/kolvana/realmlog/internal/log/eventlog"
 	"github.com/kolvana/realmlog/internal/log/transfer"
+	"github.com/kolvana/realmlog/internal/store/machine"
 	"github.com/kolvana/realmlog/internal/store/restoreplan"
 )
 
@@ -45,6 +46,21 @@ func (s *Store) runOwnLogRepairs(ctx context.Context) {
 		}
 		wasDamaged = len(ranges) > 0
 	}
+}
+
+// repairFromAnySource is repairLog, but does not leave to runOwnLogRepairs what no peer supplies.
+func (s *Store) repairFromAnySource(ctx context.Context, log machine.Log) error {
+	err := s.repairLog(ctx, log)
+	if err == nil || log.PeerName != s.config.Realm || s.isStaged() {
+		return err
+	}
+	for _, damaged := range log.Events.Damaged() {
+		if otherErr := s.repairOwnRange(ctx, damaged); otherErr != nil {
+			slog.Debug("cannot repair the own log from another source", "error", otherErr)
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *Store) repairOwnRange(ctx context.Context, damaged eventlog.Range) (failures error) {

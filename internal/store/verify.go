@@ -52,7 +52,7 @@ func (s *Store) Verify(ctx context.Context) (api.VerifyReport, error) {
 
 func (s *Store) verifyLog(ctx context.Context, view *machine.View, log machine.Log, timedOutPeers map[string]bool) (api.LogReport, error) {
 	// The repair precedes the scrub, which needs intact blocks to rebuild an index.
-	err := cmp.Or(log.Events.VerifyChain(ctx), s.repairLog(ctx, log), s.scrubLog(ctx, log, 0))
+	err := cmp.Or(log.Events.VerifyChain(ctx), s.repairFromAnySource(ctx, log), s.scrubLog(ctx, log, 0))
 	position := log.Committed
 	if log.History != nil {
 		position, _ = view.ReadablePosition(log.Name)

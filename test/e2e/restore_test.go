@@ -448,8 +448,6 @@ func TestTwoRestoresWithOneFenceIssueDifferentCursors(t *testing.T) {
 
 func TestVerifyRepairsDamageAndFailsWhenNoPeerCan(t *testing.T) {
 	local := startRestoreFleet(t, 1)
-	// The mirror at hq would repair the site's log.
-	local.Cut("site-01")
 	const damagedOffset = 5000
 	var segmentPath string
 	var intact []byte
@@ -457,6 +455,11 @@ func TestVerifyRepairsDamageAndFailsWhenNoPeerCan(t *testing.T) {
 		local.appendEvents(realm, 3000)
 		local.requireSuccess(realm, "verify")
 		local.WaitForPosition(realm, realm, 3000)
+		if realm == "site-01" {
+			// The mirror at hq would repair the site's log.
+			local.WaitForMirror("hq", realm)
+			local.Cut(realm)
+		}
 		segments, err := filepath.Glob(filepath.Join(local.Node(realm+"-1").DataDirectory, "store", "own", "*.seg"))
 		require.NoError(t, err)
 		segmentPath = segments[0]
@@ -475,6 +478,10 @@ func TestVerifyRepairsDamageAndFailsWhenNoPeerCan(t *testing.T) {
 	leftovers, err := os.ReadDir(directory)
 	require.NoError(t, err)
 	require.Empty(t, leftovers)
+
+	local.Heal("site-01")
+	waitForLinkState(local.Fleet, "site-01-1", "hq", true)
+	local.requireSuccess("site-01", "verify")
 }
 
 func TestSiteIsRestoredFromTheMirrorAgainWhetherOrNotItHasShipped(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/knownissue"
 	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/log/archive"
 	"github.com/kolvana/realmlog/internal/log/indexedlog"
@@ -57,7 +58,8 @@ func TestPointBeforeTheRecordedOneIsReported(t *testing.T) {
 	require.NoError(t, r.View().CheckLatestPoint(history, points[1]))
 }
 
-func TestRepairKeepsTheSegmentsOfAMirrorInACopyFromBeforeARestore(t *testing.T) {
+// repairCopyFromBeforeARestore returns a realm whose archive has lost all that it has uploaded since its restore at position 1,200 of each log.
+func repairCopyFromBeforeARestore(t *testing.T) *archivedRealm {
 	r := newArchivedRealm(t)
 	r.mirrorAndDelete(1200)
 	points, err := machine.ListRestorePoints(archive.NewReader(t.Context(), archive.ReaderConfig{Store: r.objects, Resources: indexedlog.NewResources(indexedlog.ResourceOptions{})}), "hq")
@@ -80,9 +82,19 @@ func TestRepairKeepsTheSegmentsOfAMirrorInACopyFromBeforeARestore(t *testing.T) 
 	require.NoError(t, r.objects.Delete(t.Context(), keys...))
 
 	r.repairArchive()
-	gaps := r.View().ArchivedLog("site.0").Gaps
+	return r
+}
+
+func TestRepairKeepsTheSegmentsOfAMirrorInACopyFromBeforeARestore(t *testing.T) {
+	gaps := repairCopyFromBeforeARestore(t).View().ArchivedLog("site.0").Gaps
 	require.Len(t, gaps, 1)
 	require.EqualValues(t, 1024, gaps[0].After.Position)
+}
+
+func TestKnownIssueRepairKeepsTheMergeSegmentsOfACopyFromBeforeARestore(t *testing.T) {
+	gaps := repairCopyFromBeforeARestore(t).View().ArchivedLog(machine.MergeLogName).Gaps
+	require.Len(t, gaps, 1)
+	knownissue.ExpectFailure(t, gaps[0].After.Position > 0, "nothing records how many merge records a restore has kept")
 }
 
 func runSequentially(count int, run func(index int) error) (err error) {
