@@ -118,7 +118,9 @@ type Taint struct {
 	// Other realms taint theirs when they mirror it; a dry run includes the local
 	// realm's. A list leaves them out.
 	Partitions []string `json:"partitions"`
-	// PartitionsTruncated is true if there are more than MaxListedTaintPartitions.
+	// CanceledRuns are the live runs that build or read those, or a partition of the range. Their wants stay open.
+	CanceledRuns []Instance `json:"canceled_runs,omitempty"`
+	// PartitionsTruncated is true if either list would have more than MaxListedTaintPartitions.
 	PartitionsTruncated bool      `json:"partitions_truncated,omitempty"`
 	CreatedAt           time.Time `json:"created_at,omitzero"`
 	// Message says why the taint failed.

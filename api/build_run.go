@@ -106,6 +106,8 @@ type Worker struct {
 	// PendingDelivery is true while the worker's realm has not answered the last drain or resume by the local realm. Refusal says why it has refused that.
 	PendingDelivery bool   `json:"pending_delivery,omitempty"`
 	Refusal         string `json:"refusal,omitempty"`
+	// PendingAction is "drain" or "resume" while PendingDelivery is true.
+	PendingAction string `json:"pending_action,omitempty"`
 }
 
 // WorkerList is one page of workers, in name order.

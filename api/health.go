@@ -54,6 +54,9 @@ type NodeHealth struct {
 	Problems []HealthProblem `json:"problems,omitempty"`
 }
 
+// MaxCountedFailedWants is the value of BuildHealth.FailedWants for that many or more.
+const MaxCountedFailedWants = 100
+
 // BuildHealth counts the workers and the problems of a realm's builds.
 type BuildHealth struct {
 	ReadyWorkers       uint64 `json:"ready_workers"`

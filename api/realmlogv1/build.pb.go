@@ -1735,6 +1735,7 @@ type Taint struct {
 	PartitionsTruncated bool                   `protobuf:"varint,9,opt,name=partitions_truncated,json=partitionsTruncated,proto3" json:"partitions_truncated,omitempty"`
 	Message             string                 `protobuf:"bytes,10,opt,name=message,proto3" json:"message,omitempty"`
 	Progress            *OperationProgress     `protobuf:"bytes,11,opt,name=progress,proto3" json:"progress,omitempty"`
+	CanceledRuns        []*Instance            `protobuf:"bytes,12,rep,name=canceled_runs,json=canceledRuns,proto3" json:"canceled_runs,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -1842,6 +1843,13 @@ func (x *Taint) GetMessage() string {
 func (x *Taint) GetProgress() *OperationProgress {
 	if x != nil {
 		return x.Progress
+	}
+	return nil
+}
+
+func (x *Taint) GetCanceledRuns() []*Instance {
+	if x != nil {
+		return x.CanceledRuns
 	}
 	return nil
 }
@@ -2312,8 +2320,10 @@ type Worker struct {
 	QuarantineReason string                 `protobuf:"bytes,8,opt,name=quarantine_reason,json=quarantineReason,proto3" json:"quarantine_reason,omitempty"`
 	PendingDelivery  bool                   `protobuf:"varint,9,opt,name=pending_delivery,json=pendingDelivery,proto3" json:"pending_delivery,omitempty"`
 	Refusal          string                 `protobuf:"bytes,10,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// One of drain, resume.
+	PendingAction string `protobuf:"bytes,11,opt,name=pending_action,json=pendingAction,proto3" json:"pending_action,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Worker) Reset() {
@@ -2412,6 +2422,13 @@ func (x *Worker) GetPendingDelivery() bool {
 func (x *Worker) GetRefusal() string {
 	if x != nil {
 		return x.Refusal
+	}
+	return ""
+}
+
+func (x *Worker) GetPendingAction() string {
+	if x != nil {
+		return x.PendingAction
 	}
 	return ""
 }
@@ -3937,7 +3954,7 @@ const file_realmlogv1_build_proto_rawDesc = "" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x1d\n" +
 	"\n" +
 	"no_rebuild\x18\x04 \x01(\bR\tnoRebuild\x12\x17\n" +
-	"\adry_run\x18\x05 \x01(\bR\x06dryRun\"\x88\x03\n" +
+	"\adry_run\x18\x05 \x01(\bR\x06dryRun\"\xc4\x03\n" +
 	"\x05Taint\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05realm\x18\x02 \x01(\tR\x05realm\x12\x1c\n" +
@@ -3953,7 +3970,8 @@ const file_realmlogv1_build_proto_rawDesc = "" +
 	"\x14partitions_truncated\x18\t \x01(\bR\x13partitionsTruncated\x12\x18\n" +
 	"\amessage\x18\n" +
 	" \x01(\tR\amessage\x12:\n" +
-	"\bprogress\x18\v \x01(\v2\x1e.realmlog.v1.OperationProgressR\bprogress\"K\n" +
+	"\bprogress\x18\v \x01(\v2\x1e.realmlog.v1.OperationProgressR\bprogress\x12:\n" +
+	"\rcanceled_runs\x18\f \x03(\v2\x15.realmlog.v1.InstanceR\fcanceledRuns\"K\n" +
 	"\tTaintList\x12*\n" +
 	"\x06taints\x18\x01 \x03(\v2\x12.realmlog.v1.TaintR\x06taints\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\"\xe5\x06\n" +
@@ -3995,7 +4013,7 @@ const file_realmlogv1_build_proto_rawDesc = "" +
 	"\aRunLogs\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x03R\x04next\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\bR\x03end\"\xe7\x02\n" +
+	"\x03end\x18\x03 \x01(\bR\x03end\"\x8e\x03\n" +
 	"\x06Worker\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05realm\x18\x02 \x01(\tR\x05realm\x12\x14\n" +
@@ -4007,7 +4025,8 @@ const file_realmlogv1_build_proto_rawDesc = "" +
 	"\x11quarantine_reason\x18\b \x01(\tR\x10quarantineReason\x12)\n" +
 	"\x10pending_delivery\x18\t \x01(\bR\x0fpendingDelivery\x12\x18\n" +
 	"\arefusal\x18\n" +
-	" \x01(\tR\arefusalB\x11\n" +
+	" \x01(\tR\arefusal\x12%\n" +
+	"\x0epending_action\x18\v \x01(\tR\rpendingActionB\x11\n" +
 	"\x0f_live_run_count\"O\n" +
 	"\n" +
 	"WorkerList\x12-\n" +
@@ -4264,101 +4283,102 @@ var file_realmlogv1_build_proto_depIdxs = []int32{
 	17, // 27: realmlog.v1.PartitionList.partitions:type_name -> realmlog.v1.Partition
 	47, // 28: realmlog.v1.Taint.created_at:type_name -> google.protobuf.Timestamp
 	39, // 29: realmlog.v1.Taint.progress:type_name -> realmlog.v1.OperationProgress
-	20, // 30: realmlog.v1.TaintList.taints:type_name -> realmlog.v1.Taint
-	13, // 31: realmlog.v1.Run.inputs:type_name -> realmlog.v1.Instance
-	14, // 32: realmlog.v1.Run.output:type_name -> realmlog.v1.Output
-	47, // 33: realmlog.v1.Run.scheduled_at:type_name -> google.protobuf.Timestamp
-	47, // 34: realmlog.v1.Run.started_at:type_name -> google.protobuf.Timestamp
-	47, // 35: realmlog.v1.Run.last_heartbeat_at:type_name -> google.protobuf.Timestamp
-	47, // 36: realmlog.v1.Run.ended_at:type_name -> google.protobuf.Timestamp
-	5,  // 37: realmlog.v1.Run.sources:type_name -> realmlog.v1.JobSource
-	22, // 38: realmlog.v1.RunList.runs:type_name -> realmlog.v1.Run
-	47, // 39: realmlog.v1.Worker.registered_at:type_name -> google.protobuf.Timestamp
-	26, // 40: realmlog.v1.WorkerList.workers:type_name -> realmlog.v1.Worker
-	46, // 41: realmlog.v1.WorkerRenewal.interval:type_name -> google.protobuf.Duration
-	46, // 42: realmlog.v1.CreateWantRequest.ttl:type_name -> google.protobuf.Duration
-	47, // 43: realmlog.v1.Want.created_at:type_name -> google.protobuf.Timestamp
-	47, // 44: realmlog.v1.Want.expires_at:type_name -> google.protobuf.Timestamp
-	47, // 45: realmlog.v1.Want.ended_at:type_name -> google.protobuf.Timestamp
-	39, // 46: realmlog.v1.Want.progress:type_name -> realmlog.v1.OperationProgress
-	32, // 47: realmlog.v1.WantList.wants:type_name -> realmlog.v1.Want
-	32, // 48: realmlog.v1.WantExplanation.want:type_name -> realmlog.v1.Want
-	34, // 49: realmlog.v1.WantExplanation.blockers:type_name -> realmlog.v1.Blocker
-	47, // 50: realmlog.v1.Backfill.created_at:type_name -> google.protobuf.Timestamp
-	47, // 51: realmlog.v1.Backfill.ended_at:type_name -> google.protobuf.Timestamp
-	39, // 52: realmlog.v1.Backfill.progress:type_name -> realmlog.v1.OperationProgress
-	37, // 53: realmlog.v1.BackfillList.backfills:type_name -> realmlog.v1.Backfill
-	47, // 54: realmlog.v1.Operation.created_at:type_name -> google.protobuf.Timestamp
-	39, // 55: realmlog.v1.Operation.progress:type_name -> realmlog.v1.OperationProgress
-	47, // 56: realmlog.v1.Operation.ended_at:type_name -> google.protobuf.Timestamp
-	41, // 57: realmlog.v1.Operation.requests:type_name -> realmlog.v1.OperationRequest
-	47, // 58: realmlog.v1.OperationRequest.ended_at:type_name -> google.protobuf.Timestamp
-	40, // 59: realmlog.v1.OperationList.operations:type_name -> realmlog.v1.Operation
-	10, // 60: realmlog.v1.Builds.ApplyJobs:input_type -> realmlog.v1.ApplyJobsRequest
-	12, // 61: realmlog.v1.Builds.DeleteJob:input_type -> realmlog.v1.JobRequest
-	12, // 62: realmlog.v1.Builds.RebuildJob:input_type -> realmlog.v1.JobRequest
-	11, // 63: realmlog.v1.Builds.RollBackJob:input_type -> realmlog.v1.RollBackJobRequest
-	12, // 64: realmlog.v1.Builds.GetJob:input_type -> realmlog.v1.JobRequest
-	2,  // 65: realmlog.v1.Builds.ListJobs:input_type -> realmlog.v1.BuildListRequest
-	31, // 66: realmlog.v1.Builds.CreateWant:input_type -> realmlog.v1.CreateWantRequest
-	0,  // 67: realmlog.v1.Builds.GetWant:input_type -> realmlog.v1.GetRequest
-	1,  // 68: realmlog.v1.Builds.CancelWant:input_type -> realmlog.v1.CancelRequest
-	0,  // 69: realmlog.v1.Builds.ExplainWant:input_type -> realmlog.v1.GetRequest
-	2,  // 70: realmlog.v1.Builds.ListWants:input_type -> realmlog.v1.BuildListRequest
-	0,  // 71: realmlog.v1.Builds.GetRun:input_type -> realmlog.v1.GetRequest
-	24, // 72: realmlog.v1.Builds.GetRunLogs:input_type -> realmlog.v1.RunLogsRequest
-	1,  // 73: realmlog.v1.Builds.CancelRun:input_type -> realmlog.v1.CancelRequest
-	2,  // 74: realmlog.v1.Builds.ListRuns:input_type -> realmlog.v1.BuildListRequest
-	16, // 75: realmlog.v1.Builds.GetPartition:input_type -> realmlog.v1.PartitionRequest
-	2,  // 76: realmlog.v1.Builds.ListPartitions:input_type -> realmlog.v1.BuildListRequest
-	16, // 77: realmlog.v1.Builds.GetOutput:input_type -> realmlog.v1.PartitionRequest
-	19, // 78: realmlog.v1.Builds.CreateTaint:input_type -> realmlog.v1.CreateTaintRequest
-	0,  // 79: realmlog.v1.Builds.GetTaint:input_type -> realmlog.v1.GetRequest
-	2,  // 80: realmlog.v1.Builds.ListTaints:input_type -> realmlog.v1.BuildListRequest
-	36, // 81: realmlog.v1.Builds.CreateBackfill:input_type -> realmlog.v1.CreateBackfillRequest
-	0,  // 82: realmlog.v1.Builds.GetBackfill:input_type -> realmlog.v1.GetRequest
-	1,  // 83: realmlog.v1.Builds.CancelBackfill:input_type -> realmlog.v1.CancelRequest
-	2,  // 84: realmlog.v1.Builds.ListBackfills:input_type -> realmlog.v1.BuildListRequest
-	42, // 85: realmlog.v1.Builds.GetOperation:input_type -> realmlog.v1.GetOperationRequest
-	2,  // 86: realmlog.v1.Builds.ListOperations:input_type -> realmlog.v1.BuildListRequest
-	2,  // 87: realmlog.v1.Builds.ListWorkers:input_type -> realmlog.v1.BuildListRequest
-	28, // 88: realmlog.v1.Builds.DrainWorker:input_type -> realmlog.v1.DrainWorkerRequest
-	29, // 89: realmlog.v1.Builds.RenewWorker:input_type -> realmlog.v1.RenewWorkerRequest
-	9,  // 90: realmlog.v1.Builds.ApplyJobs:output_type -> realmlog.v1.JobList
-	7,  // 91: realmlog.v1.Builds.DeleteJob:output_type -> realmlog.v1.JobInfo
-	7,  // 92: realmlog.v1.Builds.RebuildJob:output_type -> realmlog.v1.JobInfo
-	7,  // 93: realmlog.v1.Builds.RollBackJob:output_type -> realmlog.v1.JobInfo
-	7,  // 94: realmlog.v1.Builds.GetJob:output_type -> realmlog.v1.JobInfo
-	9,  // 95: realmlog.v1.Builds.ListJobs:output_type -> realmlog.v1.JobList
-	32, // 96: realmlog.v1.Builds.CreateWant:output_type -> realmlog.v1.Want
-	32, // 97: realmlog.v1.Builds.GetWant:output_type -> realmlog.v1.Want
-	32, // 98: realmlog.v1.Builds.CancelWant:output_type -> realmlog.v1.Want
-	35, // 99: realmlog.v1.Builds.ExplainWant:output_type -> realmlog.v1.WantExplanation
-	33, // 100: realmlog.v1.Builds.ListWants:output_type -> realmlog.v1.WantList
-	22, // 101: realmlog.v1.Builds.GetRun:output_type -> realmlog.v1.Run
-	25, // 102: realmlog.v1.Builds.GetRunLogs:output_type -> realmlog.v1.RunLogs
-	22, // 103: realmlog.v1.Builds.CancelRun:output_type -> realmlog.v1.Run
-	23, // 104: realmlog.v1.Builds.ListRuns:output_type -> realmlog.v1.RunList
-	17, // 105: realmlog.v1.Builds.GetPartition:output_type -> realmlog.v1.Partition
-	18, // 106: realmlog.v1.Builds.ListPartitions:output_type -> realmlog.v1.PartitionList
-	15, // 107: realmlog.v1.Builds.GetOutput:output_type -> realmlog.v1.OutputContent
-	20, // 108: realmlog.v1.Builds.CreateTaint:output_type -> realmlog.v1.Taint
-	20, // 109: realmlog.v1.Builds.GetTaint:output_type -> realmlog.v1.Taint
-	21, // 110: realmlog.v1.Builds.ListTaints:output_type -> realmlog.v1.TaintList
-	37, // 111: realmlog.v1.Builds.CreateBackfill:output_type -> realmlog.v1.Backfill
-	37, // 112: realmlog.v1.Builds.GetBackfill:output_type -> realmlog.v1.Backfill
-	37, // 113: realmlog.v1.Builds.CancelBackfill:output_type -> realmlog.v1.Backfill
-	38, // 114: realmlog.v1.Builds.ListBackfills:output_type -> realmlog.v1.BackfillList
-	40, // 115: realmlog.v1.Builds.GetOperation:output_type -> realmlog.v1.Operation
-	43, // 116: realmlog.v1.Builds.ListOperations:output_type -> realmlog.v1.OperationList
-	27, // 117: realmlog.v1.Builds.ListWorkers:output_type -> realmlog.v1.WorkerList
-	26, // 118: realmlog.v1.Builds.DrainWorker:output_type -> realmlog.v1.Worker
-	30, // 119: realmlog.v1.Builds.RenewWorker:output_type -> realmlog.v1.WorkerRenewal
-	90, // [90:120] is the sub-list for method output_type
-	60, // [60:90] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	13, // 30: realmlog.v1.Taint.canceled_runs:type_name -> realmlog.v1.Instance
+	20, // 31: realmlog.v1.TaintList.taints:type_name -> realmlog.v1.Taint
+	13, // 32: realmlog.v1.Run.inputs:type_name -> realmlog.v1.Instance
+	14, // 33: realmlog.v1.Run.output:type_name -> realmlog.v1.Output
+	47, // 34: realmlog.v1.Run.scheduled_at:type_name -> google.protobuf.Timestamp
+	47, // 35: realmlog.v1.Run.started_at:type_name -> google.protobuf.Timestamp
+	47, // 36: realmlog.v1.Run.last_heartbeat_at:type_name -> google.protobuf.Timestamp
+	47, // 37: realmlog.v1.Run.ended_at:type_name -> google.protobuf.Timestamp
+	5,  // 38: realmlog.v1.Run.sources:type_name -> realmlog.v1.JobSource
+	22, // 39: realmlog.v1.RunList.runs:type_name -> realmlog.v1.Run
+	47, // 40: realmlog.v1.Worker.registered_at:type_name -> google.protobuf.Timestamp
+	26, // 41: realmlog.v1.WorkerList.workers:type_name -> realmlog.v1.Worker
+	46, // 42: realmlog.v1.WorkerRenewal.interval:type_name -> google.protobuf.Duration
+	46, // 43: realmlog.v1.CreateWantRequest.ttl:type_name -> google.protobuf.Duration
+	47, // 44: realmlog.v1.Want.created_at:type_name -> google.protobuf.Timestamp
+	47, // 45: realmlog.v1.Want.expires_at:type_name -> google.protobuf.Timestamp
+	47, // 46: realmlog.v1.Want.ended_at:type_name -> google.protobuf.Timestamp
+	39, // 47: realmlog.v1.Want.progress:type_name -> realmlog.v1.OperationProgress
+	32, // 48: realmlog.v1.WantList.wants:type_name -> realmlog.v1.Want
+	32, // 49: realmlog.v1.WantExplanation.want:type_name -> realmlog.v1.Want
+	34, // 50: realmlog.v1.WantExplanation.blockers:type_name -> realmlog.v1.Blocker
+	47, // 51: realmlog.v1.Backfill.created_at:type_name -> google.protobuf.Timestamp
+	47, // 52: realmlog.v1.Backfill.ended_at:type_name -> google.protobuf.Timestamp
+	39, // 53: realmlog.v1.Backfill.progress:type_name -> realmlog.v1.OperationProgress
+	37, // 54: realmlog.v1.BackfillList.backfills:type_name -> realmlog.v1.Backfill
+	47, // 55: realmlog.v1.Operation.created_at:type_name -> google.protobuf.Timestamp
+	39, // 56: realmlog.v1.Operation.progress:type_name -> realmlog.v1.OperationProgress
+	47, // 57: realmlog.v1.Operation.ended_at:type_name -> google.protobuf.Timestamp
+	41, // 58: realmlog.v1.Operation.requests:type_name -> realmlog.v1.OperationRequest
+	47, // 59: realmlog.v1.OperationRequest.ended_at:type_name -> google.protobuf.Timestamp
+	40, // 60: realmlog.v1.OperationList.operations:type_name -> realmlog.v1.Operation
+	10, // 61: realmlog.v1.Builds.ApplyJobs:input_type -> realmlog.v1.ApplyJobsRequest
+	12, // 62: realmlog.v1.Builds.DeleteJob:input_type -> realmlog.v1.JobRequest
+	12, // 63: realmlog.v1.Builds.RebuildJob:input_type -> realmlog.v1.JobRequest
+	11, // 64: realmlog.v1.Builds.RollBackJob:input_type -> realmlog.v1.RollBackJobRequest
+	12, // 65: realmlog.v1.Builds.GetJob:input_type -> realmlog.v1.JobRequest
+	2,  // 66: realmlog.v1.Builds.ListJobs:input_type -> realmlog.v1.BuildListRequest
+	31, // 67: realmlog.v1.Builds.CreateWant:input_type -> realmlog.v1.CreateWantRequest
+	0,  // 68: realmlog.v1.Builds.GetWant:input_type -> realmlog.v1.GetRequest
+	1,  // 69: realmlog.v1.Builds.CancelWant:input_type -> realmlog.v1.CancelRequest
+	0,  // 70: realmlog.v1.Builds.ExplainWant:input_type -> realmlog.v1.GetRequest
+	2,  // 71: realmlog.v1.Builds.ListWants:input_type -> realmlog.v1.BuildListRequest
+	0,  // 72: realmlog.v1.Builds.GetRun:input_type -> realmlog.v1.GetRequest
+	24, // 73: realmlog.v1.Builds.GetRunLogs:input_type -> realmlog.v1.RunLogsRequest
+	1,  // 74: realmlog.v1.Builds.CancelRun:input_type -> realmlog.v1.CancelRequest
+	2,  // 75: realmlog.v1.Builds.ListRuns:input_type -> realmlog.v1.BuildListRequest
+	16, // 76: realmlog.v1.Builds.GetPartition:input_type -> realmlog.v1.PartitionRequest
+	2,  // 77: realmlog.v1.Builds.ListPartitions:input_type -> realmlog.v1.BuildListRequest
+	16, // 78: realmlog.v1.Builds.GetOutput:input_type -> realmlog.v1.PartitionRequest
+	19, // 79: realmlog.v1.Builds.CreateTaint:input_type -> realmlog.v1.CreateTaintRequest
+	0,  // 80: realmlog.v1.Builds.GetTaint:input_type -> realmlog.v1.GetRequest
+	2,  // 81: realmlog.v1.Builds.ListTaints:input_type -> realmlog.v1.BuildListRequest
+	36, // 82: realmlog.v1.Builds.CreateBackfill:input_type -> realmlog.v1.CreateBackfillRequest
+	0,  // 83: realmlog.v1.Builds.GetBackfill:input_type -> realmlog.v1.GetRequest
+	1,  // 84: realmlog.v1.Builds.CancelBackfill:input_type -> realmlog.v1.CancelRequest
+	2,  // 85: realmlog.v1.Builds.ListBackfills:input_type -> realmlog.v1.BuildListRequest
+	42, // 86: realmlog.v1.Builds.GetOperation:input_type -> realmlog.v1.GetOperationRequest
+	2,  // 87: realmlog.v1.Builds.ListOperations:input_type -> realmlog.v1.BuildListRequest
+	2,  // 88: realmlog.v1.Builds.ListWorkers:input_type -> realmlog.v1.BuildListRequest
+	28, // 89: realmlog.v1.Builds.DrainWorker:input_type -> realmlog.v1.DrainWorkerRequest
+	29, // 90: realmlog.v1.Builds.RenewWorker:input_type -> realmlog.v1.RenewWorkerRequest
+	9,  // 91: realmlog.v1.Builds.ApplyJobs:output_type -> realmlog.v1.JobList
+	7,  // 92: realmlog.v1.Builds.DeleteJob:output_type -> realmlog.v1.JobInfo
+	7,  // 93: realmlog.v1.Builds.RebuildJob:output_type -> realmlog.v1.JobInfo
+	7,  // 94: realmlog.v1.Builds.RollBackJob:output_type -> realmlog.v1.JobInfo
+	7,  // 95: realmlog.v1.Builds.GetJob:output_type -> realmlog.v1.JobInfo
+	9,  // 96: realmlog.v1.Builds.ListJobs:output_type -> realmlog.v1.JobList
+	32, // 97: realmlog.v1.Builds.CreateWant:output_type -> realmlog.v1.Want
+	32, // 98: realmlog.v1.Builds.GetWant:output_type -> realmlog.v1.Want
+	32, // 99: realmlog.v1.Builds.CancelWant:output_type -> realmlog.v1.Want
+	35, // 100: realmlog.v1.Builds.ExplainWant:output_type -> realmlog.v1.WantExplanation
+	33, // 101: realmlog.v1.Builds.ListWants:output_type -> realmlog.v1.WantList
+	22, // 102: realmlog.v1.Builds.GetRun:output_type -> realmlog.v1.Run
+	25, // 103: realmlog.v1.Builds.GetRunLogs:output_type -> realmlog.v1.RunLogs
+	22, // 104: realmlog.v1.Builds.CancelRun:output_type -> realmlog.v1.Run
+	23, // 105: realmlog.v1.Builds.ListRuns:output_type -> realmlog.v1.RunList
+	17, // 106: realmlog.v1.Builds.GetPartition:output_type -> realmlog.v1.Partition
+	18, // 107: realmlog.v1.Builds.ListPartitions:output_type -> realmlog.v1.PartitionList
+	15, // 108: realmlog.v1.Builds.GetOutput:output_type -> realmlog.v1.OutputContent
+	20, // 109: realmlog.v1.Builds.CreateTaint:output_type -> realmlog.v1.Taint
+	20, // 110: realmlog.v1.Builds.GetTaint:output_type -> realmlog.v1.Taint
+	21, // 111: realmlog.v1.Builds.ListTaints:output_type -> realmlog.v1.TaintList
+	37, // 112: realmlog.v1.Builds.CreateBackfill:output_type -> realmlog.v1.Backfill
+	37, // 113: realmlog.v1.Builds.GetBackfill:output_type -> realmlog.v1.Backfill
+	37, // 114: realmlog.v1.Builds.CancelBackfill:output_type -> realmlog.v1.Backfill
+	38, // 115: realmlog.v1.Builds.ListBackfills:output_type -> realmlog.v1.BackfillList
+	40, // 116: realmlog.v1.Builds.GetOperation:output_type -> realmlog.v1.Operation
+	43, // 117: realmlog.v1.Builds.ListOperations:output_type -> realmlog.v1.OperationList
+	27, // 118: realmlog.v1.Builds.ListWorkers:output_type -> realmlog.v1.WorkerList
+	26, // 119: realmlog.v1.Builds.DrainWorker:output_type -> realmlog.v1.Worker
+	30, // 120: realmlog.v1.Builds.RenewWorker:output_type -> realmlog.v1.WorkerRenewal
+	91, // [91:121] is the sub-list for method output_type
+	61, // [61:91] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_realmlogv1_build_proto_init() }

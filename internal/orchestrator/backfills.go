@@ -9,6 +9,8 @@ import (
 	"github.com/kolvana/realmlog/internal/orchestrator/partition"
 )
 
+const pendingCancelMessage = "the realm has not confirmed the cancel"
+
 // CreateBackfill implements api.Builds.
 func (o *Orchestrator) CreateBackfill(ctx context.Context, request api.CreateBackfillRequest) (api.Backfill, error) {
 	q := o.newQuery(ctx)
@@ -78,6 +80,9 @@ func describeBackfill(q *query, realm, id string) (backfill api.Backfill, openSt
 		return backfill, "", err
 	}
 	backfill.PendingDelivery = backfill.State == api.BackfillPending || last.Type == model.TypeBackfillCancelRequested
+	if last.Type == model.TypeBackfillCancelRequested {
+		backfill.Message = cmp.Or(backfill.Message, pendingCancelMessage)
+	}
 	return backfill, openStream, err
 }
 

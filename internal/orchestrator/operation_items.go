@@ -176,11 +176,11 @@ func (q *query) createTaintOperation(request api.CreateTaintRequest) (api.Taint,
 	if err != nil {
 		return api.Taint{}, err
 	}
-	cascades := make([][]string, len(plan.Realms))
+	cascades, canceledRuns := make([][]string, len(plan.Realms)), make([][]api.Instance, len(plan.Realms))
 	var listedCount atomic.Int64
 	previewedCount, err := q.previewOperation(plan, api.MaxListedTaintPartitions, func(q *query, index int) (err error) {
 		if listedCount.Load() <= api.MaxListedTaintPartitions {
-			cascades[index], err = q.previewCascade(plan.Realms[index], plan.ranges[index], !request.NoRebuild)
+			cascades[index], canceledRuns[index], err = q.previewCascade(plan.Realms[index], plan.ranges[index], !request.NoRebuild)
 			listedCount.Add(int64(len(cascades[index])))
 		}
 		return err
@@ -191,8 +191,12 @@ func (q *query) createTaintOperation(request api.CreateTaintRequest) (api.Taint,
 	}
 	names := append([]string{}, slices.Concat(cascades...)...)
 	slices.Sort(names)
-	preview.Partitions, preview.PartitionsTruncated = truncateList(slices.Compact(names), api.MaxListedTaintPartitions)
-	preview.PartitionsTruncated = preview.PartitionsTruncated || previewedCount < len(plan.Realms) || listedCount.Load() > api.MaxListedTaintPartitions
+	preview.Partitions, preview.CanceledRuns = slices.Compact(names), slices.Concat(canceledRuns...)
+	preview.PartitionsTruncated = previewedCount < len(plan.Realms) || listedCount.Load() > api.MaxListedTaintPartitions
+	if err == nil && !slices.Contains(plan.Realms, q.config.Realm) {
+		err = q.addLocalCanceledRuns(&preview)
+	}
+	truncateTaintLists(&preview)
 	return preview, err
 }
 

@@ -353,7 +353,7 @@ func (o *Orchestrator) GetOperation(ctx context.Context, request api.GetOperatio
 			break
 		}
 		if progress.isCanceling {
-			progress.Message = "the realm has not confirmed the cancel"
+			progress.Message = pendingCancelMessage
 		}
 		operation.Requests = append(operation.Requests, progress.OperationRequest)
 	}

@@ -186,11 +186,11 @@ func TestHeadquartersCancelsARunAndDrainsAWorkerOfASite(t *testing.T) {
 		hq.awaitWant(wantID, api.WantCanceled)
 
 		worker := call(t, hq.DrainWorker, api.DrainWorkerRequest{Name: "site-1/worker"})
-		require.Equal(t, []any{api.WorkerDraining, false}, []any{worker.State, worker.PendingDelivery})
+		require.Equal(t, []any{api.WorkerDrained, false}, []any{worker.State, worker.PendingDelivery})
 		fleet.isUp[0].Store(false)
 		for _, resumes := range []bool{true, false, true} {
 			worker = call(t, hq.DrainWorker, api.DrainWorkerRequest{Name: "site-1/worker", Resume: resumes})
-			require.Equal(t, []any{api.WorkerDraining, true}, []any{worker.State, worker.PendingDelivery})
+			require.Equal(t, []any{api.WorkerDrained, true}, []any{worker.State, worker.PendingDelivery})
 		}
 		fleet.isUp[0].Store(true)
 		advanceTime(5 * time.Second)

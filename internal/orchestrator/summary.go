@@ -15,7 +15,6 @@ import (
 const (
 	failureReportPeriod = time.Hour
 	overdueWantAge      = 24 * time.Hour
-	maxCountedFailures  = 100
 )
 
 // Summary counts the local realm's current builds, for monitoring.
@@ -24,7 +23,7 @@ type Summary struct {
 	// RetryingCount counts the partitions that have a failed run and are still being built.
 	RetryingCount int
 	OldestWantAge time.Duration
-	// FailedWantCount counts the wants that failed or expired within failureReportPeriod, up to maxCountedFailures.
+	// FailedWantCount counts the wants that failed or expired within failureReportPeriod, up to api.MaxCountedFailedWants.
 	FailedWantCount, OverdueWantCount int
 	// WorkerCounts counts a drained worker as draining.
 	WorkerCounts map[api.WorkerState]int
@@ -65,7 +64,7 @@ func (o *Orchestrator) countRecentFailures(ctx context.Context, now time.Time, s
 	since := now.Add(-failureReportPeriod)
 	// A commit time is never behind the realm clock, so the filter omits no recent failure.
 	failures, err := o.config.Store.ReadEvents(ctx, api.ReadEventsRequest{
-		Realm: o.config.Realm, Backward: true, Stale: true, Limit: maxCountedFailures,
+		Realm: o.config.Realm, Backward: true, Stale: true, Limit: api.MaxCountedFailedWants,
 		Filter: api.Filter{Types: []string{model.TypeWantFailed, model.TypeWantExpired}, Since: since},
 	})
 	readStepBack := sync.OnceValues(func() (model.ClockStepped, error) { return o.readClockStep(ctx, stepBackPosition) })

@@ -30,8 +30,11 @@ func (o *Orchestrator) CreateTaint(ctx context.Context, request api.CreateTaintR
 	}
 	if request.DryRun {
 		preview := api.Taint{ID: request.ID, Realm: o.config.Realm, Partition: request.Partition, Reason: request.Reason, State: api.TaintPreview}
-		preview.Partitions, err = q.previewCascade(owner, roots, !request.NoRebuild)
-		preview.Partitions, preview.PartitionsTruncated = truncateList(preview.Partitions, api.MaxListedTaintPartitions)
+		preview.Partitions, preview.CanceledRuns, err = q.previewCascade(owner, roots, !request.NoRebuild)
+		if err == nil && owner != o.config.Realm {
+			err = q.addLocalCanceledRuns(&preview)
+		}
+		truncateTaintLists(&preview)
 		return preview, err
 	}
 	if err := q.createItem(model.KindTaint, id, func(batch *model.Batch) { batch.CreateTaint(id, created) }); err != nil {
@@ -44,8 +47,8 @@ func (o *Orchestrator) CreateTaint(ctx context.Context, request api.CreateTaintR
 	return taint, describeReadBackError(id, err)
 }
 
-// previewCascade returns the partitions of realm and of the local realm that a taint of roots would affect.
-func (q *query) previewCascade(realm string, roots partition.Range, rebuilds bool) (names []string, err error) {
+// previewCascade returns the partitions of realm and of the local realm that a taint of roots would affect, and the runs of realm that it would cancel.
+func (q *query) previewCascade(realm string, roots partition.Range, rebuilds bool) (names []string, runs []api.Instance, err error) {
 	var frontier []string
 	names = []string{}
 	isListed := make(map[string]bool)
@@ -53,6 +56,9 @@ func (q *query) previewCascade(realm string, roots partition.Range, rebuilds boo
 		head, err := q.reader.ReadPartition(instance.Partition)
 		if err != nil || isListed[instance.Partition] {
 			return true, err
+		}
+		if isRoot := instance.RunID == ""; isRoot && head.State == api.PartitionBuilding && len(runs) <= api.MaxListedTaintPartitions {
+			runs = append(runs, api.Instance{Partition: instance.Partition, RunID: head.RunID})
 		}
 		record, err := q.reader.FindTaintedRecord(instance, head, rebuilds)
 		if record == nil {
@@ -78,7 +84,10 @@ func (q *query) previewCascade(realm string, roots partition.Range, rebuilds boo
 	for ; err == nil && len(frontier) > 0 && len(names) <= api.MaxListedTaintPartitions; frontier = frontier[1:] {
 		err = q.visitConsumers(realm, frontier[0], visit)
 	}
-	return names, err
+	if err == nil {
+		runs, err = q.previewCanceledRuns(realm, names, runs)
+	}
+	return names, runs, err
 }
 
 func newTaintRequest(taint api.Taint) model.Request {
@@ -139,7 +148,9 @@ func (q *query) getTaint(request api.GetRequest) (api.Taint, error) {
 			return taint, err
 		}
 	}
-	err = q.reader.VisitEvents(ownerStream, 1, func(event api.Event) (bool, error) {
+	var positions model.PositionRange
+	err = q.reader.VisitEvents(ownerStream, 0, func(event api.Event) (bool, error) {
+		positions = model.PositionRange{First: cmp.Or(positions.First, event.Position), Last: event.Position}
 		if step, err := model.Decode[model.TaintAdvanced](event); err == nil && event.Type == model.TypeTaintAdvanced {
 			for _, instance := range step.Instances {
 				// The earlier instances of a partition follow its last one.
@@ -150,7 +161,10 @@ func (q *query) getTaint(request api.GetRequest) (api.Taint, error) {
 		}
 		return len(taint.Partitions) <= api.MaxListedTaintPartitions, nil
 	})
-	taint.Partitions, taint.PartitionsTruncated = truncateList(taint.Partitions, api.MaxListedTaintPartitions)
+	if err == nil && positions.First < positions.Last {
+		taint.CanceledRuns, err = q.listCanceledRuns(ownerStream, positions)
+	}
+	truncateTaintLists(&taint)
 	return taint, err
 }
 

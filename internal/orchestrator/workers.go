@@ -4,6 +4,8 @@ import (
 	"context"
 	"iter"
 	"maps"
+	"slices"
+	"strings"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
@@ -31,10 +33,33 @@ func describeWorker(q *query, realm, name string) (worker api.Worker, _ string, 
 			worker.State = api.WorkerDrained
 		}
 	})
+	if err == nil && worker.State == api.WorkerDraining && realm != q.config.Realm {
+		worker.State, err = q.classifyRemoteDrain(realm, name)
+	}
+	if err == nil && worker.PendingDelivery {
+		var sent model.CommandSent
+		sent, _, err = model.ReadLatest[model.CommandSent](q.reader, model.CommandStream(q.config.Realm, realm, model.KindWorker, name), model.TypeCommandSent)
+		worker.PendingAction = strings.TrimSuffix(string(sent.Action), "_worker")
+	}
 	if err == nil && worker.Name == "" {
 		err = api.Errorf(api.CodeNotFound, "realm %q has no worker %.200q; see `realmlog worker list`", realm, name)
 	}
 	return worker, "", err
+}
+
+// classifyRemoteDrain returns the state of a worker of another realm that takes no new runs. It is draining unless the mirror shows that it has none.
+func (q *query) classifyRemoteDrain(realm, name string) (api.WorkerState, error) {
+	isFiltered, err := q.isFiltered(realm)
+	var runs []liveRun
+	if err == nil && !isFiltered {
+		runs, err = q.listLiveRuns(realm)
+	}
+	if model.IsUnreadable(err) {
+		return api.WorkerDraining, nil
+	} else if isFiltered || slices.ContainsFunc(runs, func(run liveRun) bool { return run.worker == name }) {
+		return api.WorkerDraining, err
+	}
+	return api.WorkerDrained, err
 }
 
 // classifyWorker reports a drained worker as draining.

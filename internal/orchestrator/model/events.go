@@ -274,6 +274,8 @@ type RunOutcome struct {
 	AbsentInputs []string `json:"absent_inputs,omitempty"`
 	// LostInputs are the inputs of which no node of their realm has some chunk.
 	LostInputs []string `json:"lost_inputs,omitempty"`
+	// TaintID names the taint whose step has canceled the run.
+	TaintID string `json:"taint_id,omitempty"`
 }
 
 // NewRunFailure returns a failure with a formatted message.

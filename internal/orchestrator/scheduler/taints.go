@@ -204,7 +204,9 @@ func (t *taintStep) cancelRuns(runs []*model.Run, taintedPartition string) (isDo
 		// The store also refuses the success of a run whose partition stream is sealed.
 		isSealed, err := t.reader.IsSealed(model.PartitionStream(run.Partition))
 		if err == nil && !isSealed {
-			t.batch.RevokeRun(run.ID, &run.RunScheduled, api.StreamExists, model.NewTaintedOutcome(cmp.Or(taintedPartition, "an input")))
+			outcome := model.NewTaintedOutcome(cmp.Or(taintedPartition, "an input"))
+			outcome.TaintID = t.taint.ID
+			t.batch.RevokeRun(run.ID, &run.RunScheduled, api.StreamExists, outcome)
 			err = t.batch.OmitSealedStreams(t.reader, &run.RunScheduled)
 		}
 		if err != nil {

@@ -200,6 +200,7 @@ interface BuildWorker {
   labels?: string[];
   registered_at: string;
   quarantine_reason?: string;
+  pending_action?: string;
   pending_delivery?: boolean;
   refusal?: string;
 }
@@ -227,6 +228,7 @@ interface Backfill extends BuildRequest {
 interface Taint extends BuildRequest {
   reason?: string;
   partitions: string[];
+  canceled_runs?: Instance[];
   partitions_truncated?: boolean;
 }
 

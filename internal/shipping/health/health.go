@@ -88,7 +88,11 @@ func Evaluate(report api.RealmHealth, now time.Time) *api.RealmHealth {
 	builds := report.Builds
 	addProblem(len(report.Forks) > 0, "fork", "forked mirrors: %s", strings.Join(report.Forks, ", "))
 	addProblem(report.ClockOffset != 0, "clock", "the system clocks are off by %v", time.Duration(report.ClockOffset))
-	addProblem(builds.FailedWants > 0, "build_failed", "wants that failed in the last hour: %d", builds.FailedWants)
+	lowerBound := ""
+	if builds.FailedWants >= api.MaxCountedFailedWants {
+		lowerBound = "at least "
+	}
+	addProblem(builds.FailedWants > 0, "build_failed", "wants that failed in the last hour: %s%d", lowerBound, builds.FailedWants)
 	addProblem(builds.OverdueWants > 0, "build_overdue", "wants that are over a day old: %d", builds.OverdueWants)
 	addProblem(builds.LostWorkers > 0, "worker_lost", "lost workers: %d", builds.LostWorkers)
 	addProblem(builds.QuarantinedWorkers > 0, "worker_quarantined", "quarantined workers: %d", builds.QuarantinedWorkers)

@@ -34,3 +34,10 @@ func TestStateAndProblemsFollowTheMeasurements(t *testing.T) {
 		require.Equal(t, expected, summary)
 	}
 }
+
+func TestCountOfFailedWantsAtItsLimitIsALowerBound(t *testing.T) {
+	for count, expected := range map[uint64]string{99: "hour: 99", api.MaxCountedFailedWants: "hour: at least 100"} {
+		report := api.RealmHealth{Nodes: []api.NodeHealth{{Reachable: true, Serving: true}}, Builds: api.BuildHealth{FailedWants: count}}
+		require.Contains(t, Evaluate(report, time.Time{}).Problems[0].Message, expected)
+	}
+}

@@ -1,16 +1,17 @@
 // Buttons that change builds, and the dialog that confirms each change. The node authorizes every request again.
 
-import { fetchJSON, formatItemPath, postJSON } from "./api.js";
+import { fetchBuildList, fetchJSON, formatItemPath, postJSON } from "./api.js";
 import { formatViewURL, renderInput } from "./components.js";
-import { createElement, findElement } from "./dom.js";
-import { extractRealm, formatCount } from "./format.js";
+import { createElement, describeControl, findElement, focusControl } from "./dom.js";
+import { extractRealm, formatQuantity } from "./format.js";
 
-const maxPreviewedPartitions = 20;
+const maxPreviewedNames = 20;
 
 /**
  * @typedef {object} Action
  * @property {string} label
  * @property {(target: string) => string} describe
+ * @property {(target: string) => Promise<string>} [loadEffects] Names what else the action affects, before it can be confirmed.
  * @property {(target: string) => Content[]} [renderInputs]
  * @property {(values: Values) => Promise<string>} [preview] Describes the effect of the values, before they can be confirmed.
  * @property {(target: string, values: Values, id: string) => Promise<string | undefined>} send Returns the URL of the view to open.
@@ -20,7 +21,7 @@ const maxPreviewedPartitions = 20;
 
 /**
  * @param {"want" | "backfill" | "taint"} kind
- * @param {object} request
+ * @param {Record<string, unknown>} request
  */
 async function createRequest(kind, request) {
   /** @type {{id: string, realm: string, progress?: OperationProgress}} */
@@ -57,7 +58,26 @@ function createDrainAction(label, resume, describe) {
 
 /** @param {{progress?: OperationProgress}} preview */
 function formatRealmCount({ progress }) {
-  return progress ? ` in ${formatCount(progress.realm_count)} realms` : "";
+  return progress ? ` in ${formatQuantity(progress.realm_count, "realm")}` : "";
+}
+
+/**
+ * Returns heading and the first of names, each on its own line.
+ * @param {string} heading
+ * @param {string[]} names
+ */
+function formatNames(heading, names) {
+  return [heading, ...names.slice(0, maxPreviewedNames), ...(names.length > maxPreviewedNames ? ["…"] : [])].join("\n");
+}
+
+/**
+ * Returns the wants that a live run serves now. Its own record has those from when it was scheduled.
+ * @param {Run} run
+ * @param {AbortSignal} signal
+ */
+export async function fetchOpenWants({ realm, partition }, signal) {
+  const { items, next } = await fetchBuildList("wants", { realm, state: "active", partition_prefix: partition }, signal);
+  return { wants: items.filter((want) => want.partition === partition), isComplete: !next };
 }
 
 /** @param {string} label */
@@ -78,7 +98,16 @@ const actions = {
   build: createWantAction("Build"),
   retry: createWantAction("Retry"),
   cancel_want: createCancelAction("Cancel want", "wants", (id) => `Cancel want ${id}, and its run unless another want needs it.`),
-  cancel_run: createCancelAction("Cancel run", "runs", (id) => `Kill run ${id}, and cancel the wants that wait for it.`),
+  /** @type {Action} */
+  cancel_run: {
+    ...createCancelAction("Cancel run", "runs", (id) => `Kill run ${id}, and cancel the wants that wait for it.`),
+    loadEffects: async (id) => {
+      const { signal } = new AbortController();
+      const { wants, isComplete } = await fetchOpenWants(await fetchJSON(formatItemPath("runs", id), {}, signal), signal);
+      const names = wants.map((want) => want.id);
+      return formatNames(`This cancels ${isComplete ? "" : "at least "}${formatQuantity(names.length, "want")}.`, names);
+    },
+  },
   cancel_backfill: createCancelAction("Cancel backfill", "backfills", (id) => `Cancel backfill ${id} and its wants.`),
   cancel_want_operation: createCancelAction("Cancel operation", "wants", describeOperationCancel),
   cancel_backfill_operation: createCancelAction("Cancel operation", "backfills", describeOperationCancel),
@@ -92,7 +121,7 @@ const actions = {
     preview: async ({ partition }) => {
       /** @type {Backfill} */
       const preview = await postJSON("/v1/backfills", { partition, dry_run: true });
-      const total = `${formatCount(preview.total_count)} partitions${formatRealmCount(preview)}`;
+      const total = `${formatQuantity(preview.total_count, "partition")}${formatRealmCount(preview)}`;
       return `This requests ${total}, from ${preview.first_partition} to ${preview.last_partition}. Built ones are reused.`;
     },
     send: (_, { partition }, id) => createRequest("backfill", { id, partition }),
@@ -114,16 +143,15 @@ const actions = {
     preview: async ({ partition, no_rebuild }) => {
       /** @type {Taint} */
       const preview = await postJSON("/v1/taints", { partition, no_rebuild: Boolean(no_rebuild), dry_run: true });
-      const { partitions } = preview;
-      const count = `${preview.partitions_truncated ? "at least " : ""}${formatCount(partitions.length)}`;
-      const names = [
-        ...partitions.slice(0, maxPreviewedPartitions),
-        ...(partitions.length > maxPreviewedPartitions ? ["…"] : []),
-      ];
-      return [
-        `This taints ${count} partitions${formatRealmCount(preview)}, as far as this realm has their records.`,
-        ...names,
-      ].join("\n");
+      const { partitions, canceled_runs: runs = [] } = preview;
+      const bound = preview.partitions_truncated ? "at least " : "";
+      const tainted = `${bound}${formatQuantity(partitions.length, "partition")}${formatRealmCount(preview)}`;
+      const sections = [formatNames(`This taints ${tainted}, as far as this realm has their records.`, partitions)];
+      if (runs.length > 0) {
+        const names = runs.map((run) => run.partition);
+        sections.push(formatNames(`It kills ${bound}${formatQuantity(runs.length, "run")}, whose wants stay open.`, names));
+      }
+      return sections.join("\n\n");
     },
     send: (_, { partition, reason, no_rebuild }, id) =>
       createRequest("taint", { id, partition, reason, no_rebuild: Boolean(no_rebuild) }),
@@ -168,7 +196,7 @@ function generateID() {
 export function handleActionClick({ target: button }, showResult) {
   if (!(button instanceof HTMLElement) || !button.dataset.action) return;
   const [action, target] = [actions[/** @type {ActionName} */ (button.dataset.action)], button.dataset.target ?? ""];
-  const outcome = createElement("p", { role: "status" });
+  const [effects, outcome] = [createElement("p", { role: "status" }), createElement("p", { role: "status" })];
   const submitButton = /** @type {HTMLButtonElement} */ (createElement("button", { class: "primary" }));
   const closeButton = createElement("button", { type: "button" }, "Close");
   const form = /** @type {HTMLFormElement} */ (
@@ -177,6 +205,7 @@ export function handleActionClick({ target: button }, showResult) {
       {},
       createElement("h2", {}, action.label),
       createElement("p", {}, action.describe(target)),
+      action.loadEffects && effects,
       ...(action.renderInputs?.(target) ?? []),
       outcome,
       renderActions(closeButton, submitButton),
@@ -220,8 +249,26 @@ export function handleActionClick({ target: button }, showResult) {
       .finally(() => (submitButton.disabled = false));
   });
   closeButton.addEventListener("click", () => dialog.close());
-  dialog.addEventListener("close", () => dialog.remove());
+  // A dialog belongs to its view. A refresh of that view can give button another target, so the focus returns by description.
+  const [closeDialog, description] = [() => dialog.close(), describeControl(button)];
+  window.addEventListener("hashchange", closeDialog);
+  dialog.addEventListener("close", () => {
+    window.removeEventListener("hashchange", closeDialog);
+    dialog.remove();
+    const main = /** @type {HTMLElement} */ (findElement("main"));
+    if (!focusControl(main, description)) main.focus({ preventScroll: true });
+  });
   resetForm();
+  if (action.loadEffects) {
+    submitButton.disabled = true;
+    void action
+      .loadEffects(target)
+      .catch((error) => `The wants are unknown: ${error instanceof Error ? error.message : String(error)}`)
+      .then((text) => {
+        effects.replaceChildren(text);
+        submitButton.disabled = false;
+      });
+  }
   findElement("body").append(dialog);
   dialog.showModal();
 }

@@ -53,8 +53,9 @@ export function formatItemPath(collection, name) {
  * @param {Query} query
  * @param {AbortSignal} signal
  * @param {RequestInit} [options]
+ * @param {boolean} [isChange]
  */
-async function fetchText(path, query, signal, options) {
+async function fetchText(path, query, signal, options, isChange) {
   // fetch refuses a relative URL if the page's URL has credentials.
   const response = await fetch(location.origin + path + formatQuery(query), {
     signal: AbortSignal.any([signal, AbortSignal.timeout(requestTimeoutMs)]),
@@ -62,7 +63,7 @@ async function fetchText(path, query, signal, options) {
     ...options,
   }).catch((cause) => {
     throw new Error(
-      `The node at ${location.host} does not answer.${options ? " The change may have been made; confirm again to be sure." : ""}`,
+      `The node at ${location.host} does not answer.${isChange ? " The change may have been made; confirm again to be sure." : ""}`,
       { cause },
     );
   });
@@ -84,17 +85,17 @@ export async function fetchJSON(path, query, signal) {
 }
 
 /**
- * Sends a change. The node refuses it unless the browser shows that it comes from the node's own origin.
+ * Sends a change, or its dry run. The node refuses it unless the browser shows that it comes from the node's own origin.
  * @template T
  * @param {string} path
- * @param {object} body
+ * @param {Record<string, unknown>} body
  * @returns {Promise<T>}
  */
 export async function postJSON(path, body) {
   const headers = { "Content-Type": "application/json" };
   /** @type {RequestInit} */
   const options = { method: "POST", headers, body: JSON.stringify(body), referrerPolicy: "same-origin" };
-  return JSON.parse(await fetchText(path, {}, new AbortController().signal, options));
+  return JSON.parse(await fetchText(path, {}, new AbortController().signal, options, !body.dry_run));
 }
 
 /**

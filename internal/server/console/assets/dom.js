@@ -61,15 +61,39 @@ export function patchNode(target, source) {
 }
 
 /**
- * Is patchNode, which can give a link another target. The keyboard focus follows the former target, or else is dropped.
+ * Returns what a link or the button of an action does, or undefined for any other element.
+ * @param {Element | null} element
+ */
+export function describeControl(element) {
+  if (element instanceof HTMLAnchorElement) return element.href;
+  return element instanceof HTMLElement && element.dataset.action
+    ? `${element.dataset.action} ${element.dataset.target}`
+    : undefined;
+}
+
+/**
+ * Is patchNode, which can give a link or button another target. The keyboard focus follows the former target, or else is dropped.
  * @param {Element} target
  * @param {Element} source
  */
 export function patchKeepingFocus(target, source) {
-  const focused = document.activeElement instanceof HTMLAnchorElement ? document.activeElement : undefined;
-  const href = focused?.href;
+  const focused = document.activeElement;
+  const description = describeControl(focused);
   patchNode(target, source);
-  if (!focused || (focused.isConnected && focused.href === href)) return;
+  if (!(focused instanceof HTMLElement) || !description) return;
+  if (focused.isConnected && describeControl(focused) === description) return;
   focused.blur();
-  [...target.querySelectorAll("a")].find((link) => link.href === href)?.focus({ preventScroll: true });
+  focusControl(target, description);
+}
+
+/**
+ * Moves the keyboard focus to the control in container for which describeControl returns description, and reports whether there is one.
+ * @param {Element} container
+ * @param {string | undefined} description
+ */
+export function focusControl(container, description) {
+  const controls = /** @type {HTMLElement[]} */ ([...container.querySelectorAll("a, [data-action]")]);
+  const control = controls.find((candidate) => describeControl(candidate) === description);
+  control?.focus({ preventScroll: true });
+  return Boolean(control);
 }

@@ -3,6 +3,14 @@ import { computeAgeSeconds } from "./api.js";
 export const formatCount = new Intl.NumberFormat("en-US", { maximumFractionDigits: 0 }).format;
 export const formatCompactCount = new Intl.NumberFormat("en-US", { notation: "compact" }).format;
 
+/**
+ * @param {number} count
+ * @param {string} noun Its plural ends with "s".
+ */
+export function formatQuantity(count, noun) {
+  return `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
+}
+
 /** @param {number} seconds */
 export function formatDuration(seconds) {
   const minutes = Math.floor(seconds / 60);

@@ -4,6 +4,7 @@ import { handleActionClick } from "./actions.js";
 import { fetchJSON } from "./api.js";
 import { formatViewURL, renderFilterForm, renderInput, renderNote, renderState } from "./components.js";
 import { createElement, findElement, patchKeepingFocus } from "./dom.js";
+import { formatDuration } from "./format.js";
 import { fetchOverview } from "./remote_realms.js";
 import { loadPartition, loadRun, loadWant } from "./views/build_details.js";
 import {
@@ -53,8 +54,15 @@ const unknownRoute = {
   refreshSeconds: 20,
 };
 
-/** A view waits at least this many times its load time, which bounds its share of a slow node or link. */
+/**
+ * A view waits this many times its load time, up to maxBackoffMs, which bounds its share of a slow node or link.
+ * The shorter of its last two loads counts, so a single stall delays nothing.
+ */
 const refreshBackoffFactor = 4;
+const maxBackoffMs = 30_000;
+
+/** The age of a view is shown once its refresh is this late. */
+const maxRefreshLagMs = 5000;
 
 /** The page is marked as out of date if a status takes longer. */
 const silenceTimeoutMs = 3000;
@@ -71,6 +79,7 @@ function openView() {
     link.ariaCurrent = link.getAttribute("href") === formatViewURL(route.tab, {}) ? "page" : null;
   }
   findElement("#error").replaceChildren();
+  findElement("#age").replaceChildren();
   findElement("main").replaceChildren(renderNote("Loading…"));
   void refreshView(name ?? "", route, Object.fromEntries(new URLSearchParams(search)), navigation.signal);
 }
@@ -107,6 +116,8 @@ async function resolvePrefix(query, status, signal) {
  */
 async function refreshView(name, route, query, signal) {
   const main = findElement("main");
+  let [ageTimer, previousLoadMs] = [0, 0];
+  signal.addEventListener("abort", () => clearInterval(ageTimer));
   for (let hasContent = false; !signal.aborted;) {
     const startMs = performance.now();
     let delayMs = route.refreshSeconds * 1000;
@@ -118,7 +129,11 @@ async function refreshView(name, route, query, signal) {
       findElement("#error").replaceChildren();
       document.title = `${findElement("h1").textContent} · realmlog`;
       hasContent = true;
-      delayMs = Math.max(delayMs, refreshBackoffFactor * (performance.now() - startMs));
+      const loadMs = performance.now() - startMs;
+      clearInterval(ageTimer);
+      ageTimer = watchAge(startMs, delayMs + maxRefreshLagMs);
+      delayMs = Math.max(delayMs, Math.min(refreshBackoffFactor * Math.min(loadMs, previousLoadMs), maxBackoffMs));
+      previousLoadMs = loadMs;
     } catch (error) {
       if (signal.aborted) return;
       const message = error instanceof Error ? error.message : String(error);
@@ -127,6 +142,23 @@ async function refreshView(name, route, query, signal) {
     }
     await sleepUntilVisible(delayMs);
   }
+}
+
+/**
+ * Shows the age of the view that was requested at startMs while it exceeds maxAgeMs. Returns the ID of its timer.
+ * @param {number} startMs
+ * @param {number} maxAgeMs
+ */
+function watchAge(startMs, maxAgeMs) {
+  const showAge = () => {
+    const ageMs = performance.now() - startMs;
+    const message = `The data below is ${formatDuration(ageMs / 1000)} old, because the node answers slowly.`;
+    // Another banner already says that the data is out of date.
+    const isExplained = findElement("#error").hasChildNodes() || findElement("#silence").hasChildNodes();
+    findElement("#age").replaceChildren(...(ageMs > maxAgeMs && !isExplained && !document.hidden ? [message] : []));
+  };
+  showAge();
+  return setInterval(showAge, 1000);
 }
 
 /** @param {number} delayMs */

@@ -1,6 +1,6 @@
 // One partition, want or run.
 
-import { fetchPermissions, renderAction, renderActions } from "../actions.js";
+import { fetchOpenWants, fetchPermissions, renderAction, renderActions } from "../actions.js";
 import { fetchBuildList, fetchJSON, formatItemPath, hasErrorCode } from "../api.js";
 import {
   loadMirrorWarning,
@@ -91,7 +91,7 @@ async function loadRelatedItems(kind, title, columns, realms, partition, signal)
       items.push(...page.items.filter((item) => item.partition === partition));
       isComplete &&= !page.next;
     } catch (error) {
-      if (!hasErrorCode(error, "permission_denied")) throw error;
+      ignoreMissingGrant(error);
     }
   }
   const owner = extractRealm(partition);
@@ -114,7 +114,7 @@ async function loadRelatedItems(kind, title, columns, realms, partition, signal)
  * @param {string} title
  * @param {Instance[] | undefined} instances
  */
-function renderInstances(title, instances) {
+export function renderInstances(title, instances) {
   return instances && renderSection(title, renderTable([partitionColumn, runColumn], instances, "None."));
 }
 
@@ -140,7 +140,8 @@ export async function loadWant(query, status, signal) {
     await loadMirrorWarning(status, extractRealm(want.partition), signal),
     renderFields({
       Partition: renderPartitionLink(want),
-      Realm: want.realm,
+      Realm:
+        want.realm === status.realm || want.ended_at ? want.realm : `${want.realm}, which is the only one that can cancel it`,
       Source: want.source,
       Run: renderRunLink(want.run_id),
       Message: want.message,
@@ -173,6 +174,8 @@ export async function loadRun(query, status, signal) {
   const run = await fetchJSON(path, {}, signal);
   const log = await fetchLog(`${path}/logs`, signal);
   const allowed = await fetchPermissions(run.partition, signal);
+  const open = run.ended_at ? undefined : await fetchOpenWants(run, signal).catch(ignoreMissingGrant);
+  const wantIDs = open?.wants.map((want) => want.id) ?? run.want_ids ?? [];
   const hasFailed = (run.state === "failed" && run.reason !== "missing_inputs") || run.state === "canceled";
   return [
     renderHeading(
@@ -189,8 +192,8 @@ export async function loadRun(query, status, signal) {
       Wants: createElement(
         "span",
         { class: "links" },
-        ...(run.want_ids ?? []).map((id) => renderWantLink({ realm: run.realm, id })),
-        run.want_ids_truncated && renderNote("Further wants are omitted."),
+        ...wantIDs.map((id) => renderWantLink({ realm: run.realm, id })),
+        (open ? !open.isComplete : run.want_ids_truncated) && renderNote("Further wants are omitted."),
       ),
       Job: run.job,
       "Code version": run.code_version,
@@ -214,6 +217,12 @@ export async function loadRun(query, status, signal) {
     ),
     renderInstances("Inputs", run.inputs),
   ];
+}
+
+/** @param {unknown} error */
+export function ignoreMissingGrant(error) {
+  if (!hasErrorCode(error, "permission_denied")) throw error;
+  return undefined;
 }
 
 /**

@@ -217,7 +217,12 @@ export const loadWorkers = createListView(
     { title: "Slots", className: "number", render: (worker) => String(worker.slots) },
     { title: "Labels", className: "wrap", render: (worker) => worker.labels?.join(", ") },
     { title: "Registered", render: (worker) => formatTime(worker.registered_at) },
-    { title: "Message", className: "wrap", render: (worker) => worker.refusal ?? worker.quarantine_reason },
+    {
+      title: "Message",
+      className: "wrap",
+      render: ({ realm, pending_action, refusal, quarantine_reason }) =>
+        pending_action ? `${realm} has not confirmed the ${pending_action}` : (refusal ?? quarantine_reason),
+    },
   ],
   ["ready", "draining", "drained", "quarantined", "lost", "stopped"],
   [],

@@ -1,7 +1,7 @@
 // One backfill, taint or operation.
 
 import { fetchPermissions, renderAction, renderActions } from "../actions.js";
-import { fetchJSON, formatItemPath } from "../api.js";
+import { fetchBuildList, fetchJSON, formatItemPath } from "../api.js";
 import {
   loadMirrorWarning,
   renderFields,
@@ -15,7 +15,8 @@ import {
 } from "../components.js";
 import { createElement } from "../dom.js";
 import { extractRealm, formatCount, formatTime } from "../format.js";
-import { formatBackfillProgress, partitionColumn, renderItemState } from "./build_lists.js";
+import { ignoreMissingGrant, renderInstances } from "./build_details.js";
+import { formatBackfillProgress, partitionColumn, renderItemState, renderWantLink } from "./build_lists.js";
 
 const maxListedPartitions = 200;
 const operationStates = /** @type {const} */ (["succeeded", "failed", "canceled", "running", "pending", "unknown"]);
@@ -43,17 +44,44 @@ export async function loadBackfill(query, status, signal) {
       Created: formatTime(backfill.created_at),
       Ended: formatTime(backfill.ended_at),
     }),
+    backfill.failed_count > 0 && (await loadFailures(backfill, signal)),
   ];
+}
+
+/**
+ * Lists the wants of backfill among the latest failures of its partitions' realm.
+ * @param {Backfill} backfill
+ * @param {AbortSignal} signal
+ */
+async function loadFailures({ id, partition }, signal) {
+  const realm = extractRealm(partition);
+  const [prefix = ""] = partition.split(/[{%@]/, 1);
+  const query = { realm, state: "failed", source: "backfill", partition_prefix: prefix };
+  const page = await fetchBuildList("wants", query, signal).catch(ignoreMissingGrant);
+  // The ID of such a want ends with that of its backfill and an index.
+  const wants = (page?.items ?? []).filter((want) => want.id.replace(/\d+$/, "").endsWith(`:${id}:`));
+  /** @type {Column<Want>[]} */
+  const columns = [
+    partitionColumn,
+    { title: "Want", className: "wrap", render: renderWantLink },
+    { title: "Message", className: "wrap", render: (want) => want.message },
+  ];
+  return renderSection(
+    "Latest failures",
+    renderTable(columns, wants, "None is among the latest failed wants."),
+    renderNote(renderLink("All failed wants", "wants", { realm, state: "failed", prefix: prefix.slice(realm.length + 1) })),
+  );
 }
 
 /** @type {View} */
 export async function loadTaint(query, status, signal) {
   /** @type {Taint} */
   const taint = await fetchJSON(formatItemPath("taints", query.id), {}, signal);
+  const owner = extractRealm(taint.partition);
   const rows = taint.partitions.slice(0, maxListedPartitions).map((partition) => ({ partition }));
   return [
     renderHeading(`Taint ${taint.id}`, renderItemState(taint)),
-    await loadMirrorWarning(status, extractRealm(taint.partition), signal),
+    await loadMirrorWarning(status, owner, signal),
     renderFields({
       Partitions: taint.partition,
       Realm: taint.realm,
@@ -62,10 +90,15 @@ export async function loadTaint(query, status, signal) {
       Created: formatTime(taint.created_at),
     }),
     renderSection(
-      "Tainted partitions",
+      owner ? `Tainted partitions of ${owner}` : "Tainted partitions",
       renderTable([partitionColumn], rows, "None so far."),
-      rows.length < taint.partitions.length && renderNote("Further partitions are omitted."),
+      (rows.length < taint.partitions.length || taint.partitions_truncated) && renderNote("Further partitions are omitted."),
+      renderNote(
+        "Each other realm taints what it has built from these, with a taint of its own. ",
+        renderLink("Taints of all realms", "taints", { realm: "*" }),
+      ),
     ),
+    renderInstances("Canceled runs", taint.canceled_runs),
   ];
 }
 
