@@ -7,6 +7,8 @@ type PromoteRequest struct {
 	// Planned refuses the promotion unless the primary hands over every event. Force does not ask it to.
 	Planned bool `json:"planned,omitempty"`
 	Force   bool `json:"force,omitempty"`
+	// Cancel promotes nothing, whatever Planned and Force are. It lets a primary continue that an incomplete planned switch has fenced.
+	Cancel bool `json:"cancel,omitempty"`
 	// DryRun returns the plan and changes nothing.
 	DryRun bool `json:"dry_run"`
 }

@@ -153,6 +153,10 @@ func sendBackup(stream pb.Maintenance_RestoreClient, request api.RestoreRequest,
 
 // Promote implements api.Maintenance.
 func (c *Client) Promote(ctx context.Context, request api.PromoteRequest) (promotion api.Promotion, err error) {
+	if request.Cancel {
+		// A node that does not know Cancel refuses this combination, instead of promoting its realm.
+		request.Planned, request.Force = true, true
+	}
 	err = c.runLongCall(ctx, singleWrite, func(ctx context.Context, maintenance pb.MaintenanceClient) error {
 		reply, err := maintenance.Promote(ctx, protoconv.ToMessage(request, &pb.PromoteRequest{}))
 		if err == nil {

@@ -749,6 +749,7 @@ type PromoteRequest struct {
 	Planned       bool                   `protobuf:"varint,1,opt,name=planned,proto3" json:"planned,omitempty"`
 	Force         bool                   `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
 	DryRun        bool                   `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	Cancel        bool                   `protobuf:"varint,4,opt,name=cancel,proto3" json:"cancel,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -800,6 +801,13 @@ func (x *PromoteRequest) GetForce() bool {
 func (x *PromoteRequest) GetDryRun() bool {
 	if x != nil {
 		return x.DryRun
+	}
+	return false
+}
+
+func (x *PromoteRequest) GetCancel() bool {
+	if x != nil {
+		return x.Cancel
 	}
 	return false
 }
@@ -1597,11 +1605,12 @@ const file_realmlogv1_maintenance_proto_rawDesc = "" +
 	"\x05realm\x18\x01 \x01(\tR\x05realm\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05state\x18\x03 \x01(\tR\x05state\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail\"Y\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\"q\n" +
 	"\x0ePromoteRequest\x12\x18\n" +
 	"\aplanned\x18\x01 \x01(\bR\aplanned\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\x12\x17\n" +
-	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"\xbb\x02\n" +
+	"\adry_run\x18\x03 \x01(\bR\x06dryRun\x12\x16\n" +
+	"\x06cancel\x18\x04 \x01(\bR\x06cancel\"\xbb\x02\n" +
 	"\tPromotion\x12\x14\n" +
 	"\x05realm\x18\x01 \x01(\tR\x05realm\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12'\n" +

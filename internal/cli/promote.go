@@ -36,25 +36,30 @@ func newPromoteCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.BoolVar(&request.DryRun, "dry-run", false, "print the plan and change nothing")
 	flags.BoolVar(&request.Planned, "planned", false, "fail unless headquarters hands over every event")
-	flags.BoolVar(&request.Force, "force", false, "do not wait for a linked headquarters to hand over; at a fenced one, cancel the planned switch")
-	command.MarkFlagsMutuallyExclusive("planned", "force")
+	flags.BoolVar(&request.Force, "force", false, "do not wait for a linked headquarters to hand over")
+	flags.BoolVar(&request.Cancel, "cancel", false, "at a headquarters that a planned switch has left fenced: serve again")
+	command.MarkFlagsMutuallyExclusive("planned", "force", "cancel")
 	addConfirmationFlag(command)
 	return command
 }
 
 func runPromotion(command *cobra.Command, request api.PromoteRequest) error {
-	endpoints, err := resolveEndpoints(command, fleet.Standby)
+	realm := fleet.Standby
+	if request.Cancel {
+		realm = fleet.HQ
+	}
+	endpoints, err := resolveEndpoints(command, realm)
 	if err != nil {
 		return err
 	}
 	promote := func(ctx context.Context, request api.PromoteRequest) (api.Promotion, error) {
 		return callWithNewClient(ctx, command, endpoints, func(admin *client.Client) (api.Promotion, error) { return admin.Promote(ctx, request) })
 	}
-	result, err := promote(command.Context(), api.PromoteRequest{Planned: request.Planned, Force: request.Force, DryRun: true})
+	result, err := promote(command.Context(), api.PromoteRequest{Planned: request.Planned, Force: request.Force, Cancel: request.Cancel, DryRun: true})
 	if err != nil {
 		return err
 	}
-	if request.Force && result.IsLossless && !result.IsComplete {
+	if request.Cancel {
 		return cancelPlannedSwitch(command, request, result, promote)
 	}
 	verb := "would promote"

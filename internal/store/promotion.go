@@ -71,10 +71,10 @@ type Primary interface {
 func (s *Store) Promote(ctx context.Context, request api.PromoteRequest, primary Primary) (api.Promotion, error) {
 	roles := s.config.Roles
 	switch {
+	case request.Cancel:
+		return s.cancelHandover(ctx, request.DryRun)
 	case request.Force && request.Planned:
 		return api.Promotion{}, api.Errorf(api.CodeInvalidArgument, "force and planned exclude each other")
-	case request.Force && s.machine.View().IsHandoverPending():
-		return s.cancelHandover(ctx, request.DryRun)
 	case s.config.Realm == roles.Primary:
 		return s.describeCompletedPromotion(ctx)
 	case s.config.Realm != roles.Standby:
@@ -150,7 +150,13 @@ func (s *Store) planPromotion(ctx context.Context, change *machine.RoleChange, i
 
 // cancelHandover lets a fenced primary continue its history. A standby that has been promoted after all fences it again.
 func (s *Store) cancelHandover(ctx context.Context, isDryRun bool) (api.Promotion, error) {
+	if err := s.consensus.ReadBarrier(ctx); err != nil {
+		return api.Promotion{}, s.convertError(ctx, err)
+	}
 	view := s.machine.View()
+	if !view.IsHandoverPending() {
+		return api.Promotion{}, api.Errorf(api.CodeFailedPrecondition, "no incomplete planned switch has fenced this data centre, which serves realm %q; see `realmlog status`", s.config.Realm)
+	}
 	resumed := api.Promotion{Realm: s.config.Realm, ParentPosition: view.Position(), ParentTime: view.CommitTime(), IsLossless: true, IsComplete: !isDryRun}
 	resumed.Logs = []api.RestoredLog{{Name: s.config.Realm, Position: view.Position(), Source: "realm " + s.config.Realm}}
 	if isDryRun {
@@ -164,7 +170,7 @@ func (s *Store) cancelHandover(ctx context.Context, isDryRun bool) (api.Promotio
 func (s *Store) describeCompletedPromotion(ctx context.Context) (completed api.Promotion, err error) {
 	err = s.readOnce(AllowFencedReads(ctx), false, func(view *machine.View) (err error) {
 		if view.IsHandoverPending() {
-			return api.Errorf(api.CodeFailedPrecondition, "a planned switch has fenced this data centre; repeat it at the standby, or if that is lost, pass --force to serve realm %q here again", s.config.Realm)
+			return api.Errorf(api.CodeFailedPrecondition, "a planned switch has fenced this data centre; repeat it at the standby, or if that is lost, pass --cancel to serve realm %q here again", s.config.Realm)
 		}
 		if !view.HasChangedRole() || view.CheckNotSuperseded() != nil {
 			return api.Errorf(api.CodeFailedPrecondition, "node %s belongs to realm %q; send the request to a node of its standby, realm %q", s.config.Node, s.config.Realm, s.config.Roles.Standby)

@@ -135,14 +135,16 @@ func TestPromotionThatBeginsAsAPlannedSwitchFailsIfTheLinkDoes(t *testing.T) {
 	require.ErrorContains(t, err, "nothing is promoted")
 }
 
-func TestForcedPromotionAtThePrimaryCancelsOnlyAnIncompleteSwitch(t *testing.T) {
+func TestCancelEndsOnlyAnIncompleteSwitch(t *testing.T) {
 	node := startNodes(t, 1, func(config *Config) { config.Roles = Roles{Primary: testRealmName, Standby: "standby"} }).nodes[0]
 	require.NoError(t, retryCommand(t, func(ctx context.Context) error { return node.CommitSupersession(ctx, nil) }))
-	_, err := node.Promote(t.Context(), api.PromoteRequest{Force: true, DryRun: true}, nil)
-	require.NoError(t, err)
+	require.NoError(t, retryCommand(t, func(ctx context.Context) error {
+		_, err := node.Promote(ctx, api.PromoteRequest{Cancel: true, DryRun: true}, nil)
+		return err
+	}))
 	require.True(t, node.IsSuperseded())
 	waitUntil(t, "the switch is canceled", func() bool {
-		_, _ = node.Promote(t.Context(), api.PromoteRequest{Force: true}, nil)
+		_, _ = node.Promote(t.Context(), api.PromoteRequest{Cancel: true}, nil)
 		return !node.IsSuperseded()
 	})
 	node.appendEvent("hq/orders", "resumed")
@@ -150,4 +152,12 @@ func TestForcedPromotionAtThePrimaryCancelsOnlyAnIncompleteSwitch(t *testing.T) 
 	promoted := machinetest.NewRealm(t, testRealmName, 1)
 	promoted.Commit(machine.EncodeSupersession(testRealmName, Lineage{{ID: machine.NewPromotionID("first")}}))
 	require.ErrorContains(t, promoted.Commit(machine.EncodeHandoverCancel())[0].Err, "stays fenced")
+}
+
+func TestStandbyRefusesACancel(t *testing.T) {
+	node := startStandbyNode(t)
+	require.ErrorContains(t, retryCommand(t, func(ctx context.Context) error {
+		_, err := node.Promote(ctx, api.PromoteRequest{Cancel: true, Force: true}, &scriptedPrimary{})
+		return err
+	}), "no incomplete planned switch")
 }
