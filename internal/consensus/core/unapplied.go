@@ -7,9 +7,9 @@ import (
 )
 
 // ListUnappliedEntries returns the commands that follow the state of the state machine, committed or not.
-// It returns none while a task or a pending snapshot makes that state unknown.
+// It returns none while entries are being applied, or if the log does not continue that state. A snapshot changes neither until it is installed.
 func (c *Core) ListUnappliedEntries() (entries []Entry) {
-	if c.applier.running != TaskNone || c.applier.install != nil {
+	if c.applier.running == TaskApply || c.applier.appliedIndex < c.log.baseIndex {
 		return nil
 	}
 	for index := c.applier.appliedIndex + 1; index <= c.log.lastIndex(); index++ {
