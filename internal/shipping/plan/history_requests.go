@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"strings"
 	"sync"
 	"time"
 
@@ -10,8 +11,8 @@ import (
 const (
 	// silentLinkTimeout is the longest time for which a link that receives nothing stays in a View.
 	silentLinkTimeout = linkTimeout + LivenessInterval + ReportTimeout
-	// maxHistoryRequests bounds the memory for the histories that clients name.
-	maxHistoryRequests = 1024
+	// maxHistoryRequests bounds the memory for the histories that clients name. It is twice the points of the largest token.
+	maxHistoryRequests = 1 << 15
 )
 
 // HistoryRequests has the time at which a client first named each unknown history. The zero value is ready for concurrent use.
@@ -33,9 +34,16 @@ func (h *HistoryRequests) RecordRequest(now time.Time, origin string, history ap
 	if firstTime, found := h.firstTimes[request]; found {
 		return now.Sub(firstTime) > silentLinkTimeout
 	}
-	if h.firstTimes == nil || len(h.firstTimes) >= maxHistoryRequests {
+	if h.firstTimes == nil {
 		h.firstTimes = map[historyRequest]time.Time{}
 	}
-	h.firstTimes[request] = now
+	// One arbitrary entry is evicted, so the other requests keep their waiting time.
+	for evicted := range h.firstTimes {
+		if len(h.firstTimes) < maxHistoryRequests {
+			break
+		}
+		delete(h.firstTimes, evicted)
+	}
+	h.firstTimes[historyRequest{strings.Clone(origin), history}] = now
 	return false
 }
