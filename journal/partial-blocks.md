@@ -12,7 +12,7 @@ shipped it, nor anything after it.
 A packed block in the middle of a transfer depends on the model of its predecessors, so its first interruption is wasted. From then on it is the first block
 of each attempt, which starts a new model and has the same bytes. A live tail changes until its block is sealed, which bounds the wasted attempts.
 
-The partial block is in the memory of the node that receives the mirror, at most one per origin. After a restart, or at another node, that block starts again.
+The partial block is in the memory of the node that receives the mirror, at most one per origin. After a restart, that block starts again. Another node [takes it over](bug-partial-block-resent-per-node.md).
 
 **Result.** Connections of 1,500 bytes transfer 2,000 sensor events and three events of 50 kB, stored, half packed and packed (`TestConnectionsShorterThanABlockTransferTheWholeLog`).
 `TestInterruptedBlockContinuesOverTheNextLink` was an expected failure before.

@@ -16,7 +16,7 @@ import (
 // The next Receiver announces the length and the hash of those bytes. The Sender omits them if its first batch
 // starts with exactly them, and otherwise sends that batch whole. So neither end needs to know whether the source,
 // its encoding or the sink have changed. A first batch depends on no earlier one, and is the same in each attempt.
-type PartialBlock struct{ data []byte }
+type PartialBlock struct{ Data []byte }
 
 // blockPrefix is the body of a kindResume.
 type blockPrefix struct {
@@ -25,11 +25,11 @@ type blockPrefix struct {
 }
 
 func (p *PartialBlock) appendAnnouncement(buffer []byte) []byte {
-	if p == nil || len(p.data) == 0 {
+	if p == nil || len(p.Data) == 0 {
 		return buffer
 	}
-	hash := sha256.Sum256(p.data)
-	return appendMessage(buffer, kindResume, append(binary.AppendUvarint(nil, uint64(len(p.data))), hash[:]...))
+	hash := sha256.Sum256(p.Data)
+	return appendMessage(buffer, kindResume, append(binary.AppendUvarint(nil, uint64(len(p.Data))), hash[:]...))
 }
 
 func readBlockPrefix(body *bincodec.Reader) *blockPrefix {
@@ -56,7 +56,7 @@ func (r *Receiver) restorePartialBlock() error {
 		return nil
 	}
 	r.isResumed = false
-	saved := r.options.PartialBlock.data
+	saved := r.options.PartialBlock.Data
 	if len(saved) >= r.batchBytes || !isPackedKind(r.batchKind) && len(saved) >= eventlog.PeekLength(saved) {
 		return fmt.Errorf("%w: a batch of %d bytes does not continue a partial block of %d", bincodec.ErrMalformed, r.batchBytes, len(saved))
 	}
@@ -69,8 +69,8 @@ func (r *Receiver) savePartialBlock() {
 	switch saved := r.options.PartialBlock; {
 	case saved == nil || !r.hasStartedBlock:
 	case r.batchBytes > 0:
-		saved.data = r.input.partial
+		saved.Data = r.input.partial
 	default:
-		saved.data = nil
+		saved.Data = nil
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/kolvana/realmlog/internal/log/transfer"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
 	"github.com/kolvana/realmlog/internal/shipping/replica"
 )
@@ -21,9 +20,10 @@ type Mirror struct {
 	// lifetime is nil until the writer may start. It is set before writerTask is requested.
 	lifetime                context.Context
 	writerTask, indexerTask onDemand
-	// partialBlock and eventSizes belong to the writer.
-	partialBlock transfer.PartialBlock
-	eventSizes   sizeAverage
+	// partialBlock is nil during a transfer over a link, which takes it.
+	partialBlock atomic.Pointer[savedBlock]
+	// eventSizes belongs to the writer.
+	eventSizes sizeAverage
 	// cancelAttempt is set before the attempt reads its source.
 	cancelAttempt atomic.Pointer[context.CancelFunc]
 }
@@ -51,6 +51,7 @@ func (m *Mirror) buildReport() plan.MirrorReport {
 	if isOutdated {
 		m.interruptWriter()
 	}
+	m.partialBlock.Load().addToReport(&report)
 	return report
 }
 

@@ -72,6 +72,7 @@ func NewSet(config Config) *Set {
 	s.store.SetLinkRepair(s.repairOverLinks)
 	s.store.SetLinkedSources(store.LinkedSources{Read: s.readLinked, ListDeletedPrefixes: s.listDeletedPrefixes})
 	config.Peers.Handle(proxyChannel, s.serveProxy)
+	config.Peers.Handle(partialBlockChannel, s.servePartialBlock)
 	return s
 }
 

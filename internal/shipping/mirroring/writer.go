@@ -133,7 +133,7 @@ func (w *writer) newLinkOptions(attempt replica.Attempt) (options transfer.Fetch
 		options.MaxPackedShare, release = w.set.packing.acquireShare(w.countRemainingEvents(attempt))
 	}
 	if attempt.FindLinkFormat(w.set.config.LoadView()) >= format.V3 {
-		options.PartialBlock, options.Codec = &w.partialBlock, eventlog.LinkCodec
+		options.PartialBlock, options.Codec = new(transfer.PartialBlock), eventlog.LinkCodec
 		options.ReadTailDelay = w.set.computeTailDelay
 	}
 	return options, release
@@ -142,6 +142,10 @@ func (w *writer) newLinkOptions(attempt replica.Attempt) (options transfer.Fetch
 func (w *writer) fetchFromLink(ctx context.Context, attempt replica.Attempt) (store.Lineage, error) {
 	options, release := w.newLinkOptions(attempt)
 	defer release()
+	if block := options.PartialBlock; block != nil {
+		block.Data = w.takePartialBlock(ctx, attempt.Log.End())
+		defer func() { w.savePartialBlock(block.Data, attempt.Log.End()) }()
+	}
 	// Another node may carry the link. If it has closed, openLinkTransfer fails.
 	if carried := w.set.config.FindLink(attempt.Source.Link); carried != nil {
 		options.CountOutOfOrderPackets = carried.CountOutOfOrderPackets

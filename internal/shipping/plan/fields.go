@@ -101,6 +101,8 @@ const (
 	tagMirrorIndexEnd
 	tagMirrorConflicts
 	tagMirrorBytesPerEvent
+	tagMirrorPartialBytes
+	tagMirrorPartialAfter
 )
 
 func (m *MirrorReport) listFields() []bincodec.Field {
@@ -112,6 +114,8 @@ func (m *MirrorReport) listFields() []bincodec.Field {
 		bincodec.NewNumberField(tagMirrorIndexEnd, m.IndexEnd),
 		bincodec.NewListField(tagMirrorConflicts, m.Conflicts, appendLinkID),
 		bincodec.NewNumberField(tagMirrorBytesPerEvent, m.BytesPerEvent),
+		bincodec.NewNumberField(tagMirrorPartialBytes, m.PartialBytes),
+		bincodec.NewNumberField(tagMirrorPartialAfter, m.PartialAfter),
 	}
 }
 
@@ -129,6 +133,10 @@ func (m *MirrorReport) readField(tag bincodec.FieldTag, field *bincodec.Reader) 
 		m.IndexEnd = readPosition(field)
 	case tagMirrorBytesPerEvent:
 		m.BytesPerEvent = field.Uvarint()
+	case tagMirrorPartialBytes:
+		m.PartialBytes = field.Uvarint()
+	case tagMirrorPartialAfter:
+		m.PartialAfter = readPosition(field)
 	case tagMirrorConflicts:
 		m.Conflicts = bincodec.ReadList(field, readLinkID)
 	}

@@ -74,6 +74,9 @@ type MirrorReport struct {
 	IndexEnd api.Position
 	// BytesPerEvent is the stored size in the blocks of the last backlog, or 0. It is sent only with other changes.
 	BytesPerEvent uint64
+	// PartialBytes is what an interrupted transfer over a link has left of the block after position PartialAfter, or 0.
+	PartialBytes uint64
+	PartialAfter api.Position
 	// Conflicts lists the links whose log has conflicted with the copy.
 	Conflicts []LinkID
 	// Copyset has the nodes of that epoch. It is not encoded.

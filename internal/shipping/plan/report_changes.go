@@ -34,6 +34,7 @@ func ClassifyMirrorChange(previous, current *MirrorReport) Change {
 func (m *MirrorReport) hasStateOf(other *MirrorReport) bool {
 	return m.Generation == other.Generation && m.Epoch == other.Epoch && m.Receiving == other.Receiving && m.Damaged == other.Damaged &&
 		m.LacksSegments == other.LacksSegments && m.IsPrimary == other.IsPrimary && m.IsOutside == other.IsOutside &&
+		m.PartialBytes == other.PartialBytes && m.PartialAfter == other.PartialAfter &&
 		slices.Equal(m.Conflicts, other.Conflicts) && slices.Equal(m.Copyset, other.Copyset)
 }
 
