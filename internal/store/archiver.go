@@ -228,7 +228,7 @@ func (a *archiver) cleanArchive(ctx context.Context) error {
 
 func (s *Store) newArchiveWriter(history api.HistoryID) *archive.Writer {
 	return archive.NewWriter(archive.WriterConfig{
-		Reader: s.archive, Realm: s.config.Realm, History: history, SegmentBytes: s.config.Resources.SegmentBytes,
+		Reader: s.archive, Realm: s.config.Realm, History: history, SegmentBytes: s.config.Resources.SegmentBytes, SegmentLimit: s.resources.SegmentLimit(),
 		Concurrency: int(s.config.Resources.Memory[memory.ArchiveUploads] / memory.ArchiveUploadBytes),
 		RunStep: func(ctx context.Context, step func() error) error {
 			return s.scheduler.Run(ctx, background.Upload, func() (int, error) { return 0, step() })

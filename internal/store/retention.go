@@ -20,6 +20,9 @@ const (
 	// Space is freed by whole files, so a budget has at least filesPerBudget of them.
 	filesPerBudget  = 128
 	maxSegmentBytes = 16 << 20
+	// A mirror keeps up to three segments, so the budget also has filesPerMirror for each. Smaller ones than minSegmentBytes cost more than they free.
+	filesPerMirror  = 4
+	minSegmentBytes = 64 << 10
 	// Deletion starts 1/budgetMarginDivisor below the budget, which covers the growth between two passes.
 	budgetMarginDivisor = 8
 	// Passes are retentionInterval apart, or measurementPauseFactor times the cost of measuring the files.
@@ -43,6 +46,14 @@ func (c RetentionConfig) computeSegmentBytes() int64 {
 	return min(cmp.Or(c.MaxBytes/filesPerBudget, maxSegmentBytes), maxSegmentBytes)
 }
 
+// computeSegmentLimit returns an eventlog.Options.SegmentLimit.
+func (c RetentionConfig) computeSegmentLimit(mirrorCount int) int64 {
+	if c.MaxBytes == 0 || mirrorCount == 0 {
+		return 0
+	}
+	return max(c.MaxBytes/int64(filesPerMirror*mirrorCount), minSegmentBytes)
+}
+
 func (c RetentionConfig) computeExcessBytes(usedBytes int64) int64 {
 	if c.MaxBytes == 0 {
 		return 0
@@ -58,6 +69,7 @@ func (s *Store) runRetention(ctx context.Context) error {
 	}
 	var measurements passCosts
 	for ctx.Err() == nil {
+		s.resources.SegmentLimit().Store(s.config.Retention.computeSegmentLimit(len(s.machine.View().Histories())))
 		start := time.Now()
 		usedBytes := s.measureLogs()
 		pause := max(interval, measurementPauseFactor*measurements.recordPass(time.Since(start)))

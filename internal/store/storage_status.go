@@ -86,7 +86,7 @@ func (s *Store) recordUsage(usedBytes int64, deletionErr error) {
 	status := api.StorageStatus{UsedBytes: usedBytes, BudgetBytes: s.config.Retention.MaxBytes, Blocker: formatError(deletionErr)}
 	isOverBudget := status.BudgetBytes > 0 && usedBytes > status.BudgetBytes
 	if isOverBudget {
-		status.Blocker = cmp.Or(status.Blocker, "the rest is not archived yet, is the checkpoint that replaces deleted events, or has a blocker in the status of the leader")
+		status.Blocker = cmp.Or(status.Blocker, "the rest is not archived yet, is the last segment and block that each log keeps, is the checkpoint that replaces deleted events, or has a blocker in the status of the leader")
 	}
 	freeBytes, err := s.FreeBytes()
 	if err == nil && (status.BudgetBytes == 0 || isOverBudget || uint64(status.BudgetBytes-usedBytes) > freeBytes) {

@@ -69,7 +69,7 @@ func (u *logUpload) scanSegment(ctx context.Context) (isFull bool, err error) {
 		}
 		u.scan.last = header.End.Position
 		u.scan.byteCount += int64(header.Length)
-		isFull = u.scan.byteCount >= u.config.SegmentBytes || u.scan.last-u.log.Catalog.End.Position >= maxSegmentEvents
+		isFull = u.scan.byteCount >= eventlog.LimitSegmentBytes(u.config.SegmentBytes, u.config.SegmentLimit) || u.scan.last-u.log.Catalog.End.Position >= maxSegmentEvents
 		// The realm records no catalog that ends before the inherited one, and a quiet log might not complete another segment for years.
 		isFull = isFull || u.scan.last == u.source.Inherited.End.Position
 		return !isFull, nil

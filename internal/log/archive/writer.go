@@ -30,6 +30,8 @@ type WriterConfig struct {
 	History api.HistoryID
 	// SegmentBytes is the size of the blocks at which a segment ends.
 	SegmentBytes int64
+	// SegmentLimit is as in eventlog.Options.
+	SegmentLimit *atomic.Int64
 	// PacksSegments is indexedlog.SegmentOptions.IsPacked for the permanent objects.
 	PacksSegments bool
 	// Concurrency is the count of segments for whose uploads there is memory.

@@ -188,7 +188,7 @@ func (l *Log) writeBlocks(t *transaction) error {
 	}
 	next := &t.next
 	fullSegment, fullIndex := Range{next.activeStart(), t.extents[0].First - 1}, next.activeIndex
-	startsSegment := next.activeBytes >= l.segmentBytes
+	startsSegment := next.activeBytes >= LimitSegmentBytes(l.segmentBytes, l.segmentLimit)
 	if startsSegment {
 		next.segmentStarts, next.activeIndex, next.activeBytes = append(next.segmentStarts, t.extents[0].First), nil, 0
 	}

@@ -51,6 +51,7 @@ type Log struct {
 	directory           string
 	cache               *Cache
 	segmentBytes        int64
+	segmentLimit        *atomic.Int64
 	encodesInBackground bool
 	// remote may be nil.
 	remote Remote

@@ -8,6 +8,7 @@ import (
 	"math"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/vfs"
@@ -24,6 +25,8 @@ type Options struct {
 	Cache *Cache
 	// SegmentBytes is the size after which a new segment starts. Default: 16 MiB.
 	SegmentBytes int64
+	// SegmentLimit, unless it is nil or 0, lowers SegmentBytes. It may change while the log is open.
+	SegmentLimit *atomic.Int64
 	// EncodeInBackground lets Append leave full blocks to a goroutine, which more
 	// than halves its duration. A node sets it; a simulation must not, because it
 	// has no goroutines. See journal/append-throughput.md.
@@ -34,6 +37,14 @@ type Options struct {
 	Journal Journal
 }
 
+// LimitSegmentBytes returns segmentBytes, or a lower Options.SegmentLimit.
+func LimitSegmentBytes(segmentBytes int64, limit *atomic.Int64) int64 {
+	if limit == nil {
+		return segmentBytes
+	}
+	return min(segmentBytes, cmp.Or(limit.Load(), segmentBytes))
+}
+
 // Open opens or creates the log in directory. It reads only the last synced
 // segment and later ones, and keeps the longest valid prefix of unsynced events.
 // Damage to synced blocks is reported by Damaged. Damage to the tail file
@@ -41,7 +52,7 @@ type Options struct {
 func Open(filesystem vfs.FS, directory string, options Options) (*Log, error) {
 	l := &Log{fs: filesystem, directory: directory, cache: options.Cache, segmentBytes: max(1, cmp.Or(options.SegmentBytes, defaultSegmentBytes))}
 	l.encodesInBackground, l.remote = options.EncodeInBackground, options.Remote
-	l.journal = options.Journal
+	l.journal, l.segmentLimit = options.Journal, options.SegmentLimit
 	if l.cache == nil {
 		l.cache = NewCache(defaultCacheBytes)
 	}

@@ -81,7 +81,8 @@ func Open(fs vfs.FS, directory string, options Options) (*Log, error) {
 	}
 	events, err := eventlog.Open(fs, directory, eventlog.Options{
 		Cache: options.Resources.blocks, SegmentBytes: options.Resources.segmentBytes, EncodeInBackground: options.Resources.encodeInBackground,
-		Remote: NewRemote(options.Locator), Journal: options.Journal,
+		SegmentLimit: options.Resources.SegmentLimit(),
+		Remote:       NewRemote(options.Locator), Journal: options.Journal,
 	})
 	if err != nil {
 		return nil, err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"runtime"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -38,6 +39,7 @@ type Resources struct {
 	readConcurrency    int
 	readAheadSlots     *semaphore.Weighted
 	segmentBytes       int64
+	segmentLimit       atomic.Int64
 	encodeInBackground bool
 }
 
@@ -57,6 +59,9 @@ func NewResources(options ResourceOptions) *Resources {
 
 // SegmentBytes returns ResourceOptions.SegmentBytes.
 func (r *Resources) SegmentBytes() int64 { return r.segmentBytes }
+
+// SegmentLimit returns the eventlog.Options.SegmentLimit of all logs.
+func (r *Resources) SegmentLimit() *atomic.Int64 { return &r.segmentLimit }
 
 // OpenCheckpoint is checkpoint.Open with the shared cache of pages.
 func (r *Resources) OpenCheckpoint(log *eventlog.Log, root checkpoint.Root) *checkpoint.Checkpoint {
