@@ -16,6 +16,7 @@ import (
 	"github.com/twmb/franz-go/pkg/sasl/plain"
 
 	"github.com/kolvana/realmlog/internal/auth/certs"
+	"github.com/kolvana/realmlog/internal/base/knownissue"
 	"github.com/kolvana/realmlog/internal/server/access"
 	"github.com/kolvana/realmlog/test/harness"
 )
@@ -106,4 +107,17 @@ func TestUsersAndGrantsApply(t *testing.T) {
 			return err != nil
 		}, harness.Timeout, pollInterval)
 	})
+}
+
+func TestKnownIssueGroupPassesEventsThatItsUserCannotRead(t *testing.T) {
+	f := startFleet(t, harness.Options{Shape: harness.Shape{HQNodes: 1}, TLS: true})
+	secret := f.appendEvents("hq/orders/secret", "secret", 1)
+	f.appendEvents("hq/orders/open", "open", 1)
+	groupGrants := []string{"read:hq/consumer/kafka/billing", "append:hq/consumer/kafka/billing"}
+	member := f.joinGroup("billing", orderTopic, f.newLogin(access.TokenUser, f.addUser("narrow", append(groupGrants, "read:hq/orders/open")...))...)
+	require.NoError(t, member.CommitRecords(f.newContext(), f.pollRecords(member, 1)...))
+	member.Close()
+	f.appendEvents("hq/orders/open", "later", 1)
+	member = f.joinGroup("billing", orderTopic, f.newLogin(access.TokenUser, f.addUser("wide", append(groupGrants, "read:hq/orders/")...))...)
+	knownissue.ExpectFailure(t, listIDs(f.pollRecords(member, 1))[0] == secret[0], "a Kafka group never gets the events that preceded a wider grant")
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/knownissue"
 	"github.com/kolvana/realmlog/test/harness"
 )
 
@@ -173,4 +174,21 @@ func TestDeadLettersContinueAfterTheirStreamIsSealed(t *testing.T) {
 		receiveV3[*v3.PubcompPacket](device)
 		f.requirePayloads(next, sealed)
 	}
+}
+
+func TestKnownIssueResentRetainedMessageBecomesTheLatestEvent(t *testing.T) {
+	f := startFleet(t, harness.Options{})
+	retained := newV3Publish("pump", 1, 1, "ON")
+	retained.Retain = true
+	// A bridge sends its retained messages after each CONNECT.
+	for _, messages := range [][]v3.ControlPacket{{retained, newV3Publish("pump", 1, 2, "OFF")}, {retained}} {
+		bridge, _ := connectV3(t, dial(t, f.address), newV3Connect("bridge", false))
+		for _, message := range messages {
+			bridge.send(message)
+			receiveV3[*v3.PubackPacket](bridge)
+		}
+	}
+	events, err := readStream(t.Context(), f.store, "hq/pump")
+	require.NoError(t, err)
+	knownissue.ExpectFailure(t, string(events[len(events)-1].Data) == "OFF", "a resent retained message without an ID is stored after later messages")
 }
