@@ -18,6 +18,7 @@ Each then needed a visit, because nothing can dial a site. The options below wer
 
 - An empty node lists its configured members as voters, so the last node that a site waited for could accept appends while it was still a learner. Only a committed membership counts now.
 - A move was applied only by a node without a leader. That handles a whole site, but the peers of a single moved node have a leader and kept dialing its old address.
+- After two moves, consensus found a member's peer address by itself, so it counted as reached while clients got its first address. The test showed that once, under the race detector.
 - The fix for a lost record let any valid certificate add its machine. With a stolen intermediate, the thief's certificates would have been recorded and renewed under a good one.
   Those of a revoked node's intermediate now need a record that exists already.
 

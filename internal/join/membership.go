@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -200,7 +201,11 @@ func (m *Machine) saveMembers(_ context.Context, _ *client.Client, status api.St
 // recordUnreachable takes the status of this node. A member that it does not reach may have moved, which headquarters knows.
 func (m *Machine) recordUnreachable(_ context.Context, _ *client.Client, status api.Status) error {
 	hadUnreachable := len(m.listUnreachable()) > 0
-	unreachable := slices.DeleteFunc(status.Members, func(member api.Member) bool { return member.Reachable && member.Serving || member.Name == status.Node })
+	unreachable := slices.DeleteFunc(status.Members, func(member api.Member) bool {
+		// Consensus can find the new peer address of an enrolled member by itself, but not those for clients.
+		isPartlyMoved := strings.HasPrefix(member.Name, status.Realm+"-node-") && extractHost(member.PeerAddress) != extractHost(member.GRPCAddress)
+		return member.Reachable && member.Serving && !isPartlyMoved || member.Name == status.Node
+	})
 	if m.unreachable.Store(&unreachable); len(unreachable) > 0 && !hadUnreachable {
 		notify.Signal(m.renewalDue)
 	}
