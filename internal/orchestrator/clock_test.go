@@ -558,3 +558,18 @@ func TestWantOfAnotherRealmExpiresInTimeAfterAStepBackOfItsOwner(t *testing.T) {
 		require.Equal(t, api.WantExpired, hq.getWant(id).State)
 	})
 }
+
+func TestSmallStepsForwardDoNotCountTowardATTL(t *testing.T) {
+	runWithSteppedClock(t, func(t *testing.T, site *testRealm, clock *steppedClock) {
+		site.applyJobs(newJob("blocked"))
+		id := call(t, site.CreateWant, api.CreateWantRequest{Partition: "site/blocked", TTL: api.Duration(time.Minute)}).ID
+		for count := range time.Duration(5) {
+			advanceTime(10 * time.Second)
+			clock.setOffset((count + 1) * 9 * time.Second)
+		}
+		advanceTime(8 * time.Second)
+		require.False(t, site.getWant(id).State.IsTerminal())
+		advanceTime(4 * time.Second)
+		require.Equal(t, api.WantExpired, site.getWant(id).State)
+	})
+}

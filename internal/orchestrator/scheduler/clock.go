@@ -7,6 +7,9 @@ import (
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
 
+// maxClockJitter exceeds the changes of the realm clock that a new sample of a peer or a new leader causes.
+const maxClockJitter = time.Second
+
 var timeKey = model.Key{Kind: model.KindScheduler, Name: "time"}
 
 // tickScheduler follows the realm clock, and fires the schedules.
@@ -33,7 +36,9 @@ func (s *tickScheduler) planClock() (isOutdated bool) {
 		return false
 	}
 	now, timeline := s.environment.RealmTime, &s.state.Timeline
-	if step := s.findClockStep(); step.Size().Abs() > api.ClockTolerance {
+	step := s.findClockStep()
+	shortensDeadlines := step.Observed && step.Size() > maxClockJitter && len(s.state.Wants) > 0
+	if step.Size().Abs() > api.ClockTolerance || shortensDeadlines {
 		step.ReadPosition = s.state.Position
 		s.recordTime(model.TypeClockStepped, step)
 		return true
