@@ -59,7 +59,7 @@ func TestInputsOfASiteUseTheTimeZoneOfAJobThatHeadquartersRuns(t *testing.T) {
 }
 
 func TestEventWithAnUnreadableTimeMakesEveryTimeOfItsStreamStale(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+	runInVirtualTime(t, func(_ *testing.T, site *testRealm) {
 		site.applyJobs(newSourceJob("rollup/{meter}/{day}", api.JobSource{StreamPrefix: "meter/{meter}/", TimeField: "at"}))
 		site.startWorker("w", 2)
 		site.build("site/rollup/a/2026-12-01")
