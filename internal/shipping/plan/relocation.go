@@ -9,7 +9,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/log/placement"
 )
 
@@ -56,8 +55,8 @@ type RelocationPlanner struct {
 
 	// keptBytes is the space that this node keeps, or 0 while no segment has to leave a node.
 	keptBytes uint64
-	// startedAfter is the start of the segment that this node is taking over. It finishes that one even if another node has since more space.
-	startedAfter *event.Mark
+	// started is the segment that this node is taking over, or nil. It finishes that one even if another node has since more space.
+	started *RelocationChoice
 	// fullSince has the time from which each node with a full disk has been so.
 	fullSince map[string]time.Time
 
@@ -85,7 +84,7 @@ func (p *RelocationPlanner) Choose(now time.Time, view *View, members []api.Memb
 			isFinal := segment.IsSealed || log.IsArchive
 			if donor, isDue := p.findDonor(segment); isDue && isFinal && p.hasReachableNode(segment) {
 				hasDonor, p.keptBytes = true, cmp.Or(p.keptBytes, max(minKeptBytes, spareBytes/4))
-				if choice.Nodes, found = p.replaceDonor(segment, donor, log.Placement.Target().Nodes); found && p.admitTakeover(&choice, spareBytes) {
+				if choice.Nodes, found = p.replaceDonor(&choice, donor, log.Placement.Target().Nodes); found && p.admitTakeover(&choice, spareBytes) {
 					return choice, true
 				}
 			}
@@ -97,7 +96,7 @@ func (p *RelocationPlanner) Choose(now time.Time, view *View, members []api.Memb
 			}
 		}
 	}
-	if p.startedAfter = nil; !hasDonor {
+	if p.started = nil; !hasDonor {
 		p.keptBytes = 0
 	}
 	if spareBytes <= max(minKeptBytes, p.keptBytes) || !p.canRebalance(leader, logs) {
@@ -117,17 +116,17 @@ func (p *RelocationPlanner) Choose(now time.Time, view *View, members []api.Memb
 // admitTakeover reports whether this node has the space to continue choice, or must commit what it has copied of it.
 func (p *RelocationPlanner) admitTakeover(choice *RelocationChoice, spareBytes uint64) bool {
 	if spareBytes > p.keptBytes {
-		p.startedAfter = &choice.Segment.After
+		p.started = new(*choice)
 		return true
 	}
-	if choice.IsOutOfSpace = p.hasStarted(choice.Segment); choice.IsOutOfSpace {
-		p.startedAfter = nil
+	if choice.IsOutOfSpace = p.hasStarted(choice); choice.IsOutOfSpace {
+		p.started = nil
 	}
 	return choice.IsOutOfSpace
 }
 
-func (p *RelocationPlanner) hasStarted(segment placement.Segment) bool {
-	return p.startedAfter != nil && *p.startedAfter == segment.After
+func (p *RelocationPlanner) hasStarted(choice *RelocationChoice) bool {
+	return p.started != nil && p.started.LogIndex == choice.LogIndex && p.started.Segment.After == choice.Segment.After
 }
 
 func (p *RelocationPlanner) observe(now time.Time, view *View, members []api.Member) {
@@ -195,10 +194,10 @@ func (p *RelocationPlanner) findDonor(segment placement.Segment) (donor string, 
 	return segment.Nodes[index], true
 }
 
-// replaceDonor returns the next nodes of segment, if all nodes rank this one first as a replacement. They consider the nodes with at least
+// replaceDonor returns the next nodes of the segment of choice, if all nodes rank this one first as a replacement. They consider the nodes with at least
 // half of the most free space. Of those they prefer the nodes of target, the newest segment of the mirror, so that a read asks few nodes.
-func (p *RelocationPlanner) replaceDonor(segment placement.Segment, donor string, target placement.Copyset) (nodes placement.Copyset, found bool) {
-	local := p.view.Local.Node
+func (p *RelocationPlanner) replaceDonor(choice *RelocationChoice, donor string, target placement.Copyset) (nodes placement.Copyset, found bool) {
+	local, segment := p.view.Local.Node, choice.Segment
 	if !slices.ContainsFunc(p.members, func(member api.Member) bool { return !segment.Nodes.Includes(member.Name) }) {
 		return nil, len(p.members) < placement.CopyCount
 	}
@@ -217,7 +216,7 @@ func (p *RelocationPlanner) replaceDonor(segment placement.Segment, donor string
 		return cmp.Or(compareBools(a.Load.FreeBytes >= maxFreeBytes/2, b.Load.FreeBytes >= maxFreeBytes/2),
 			compareBools(target.Includes(a.Node), target.Includes(b.Node)), cmp.Compare(hashPair(a.Node, segment), hashPair(b.Node, segment)))
 	})
-	return segment.Nodes.Replace(donor, local), best.Node == local || p.hasStarted(segment) && !segment.Nodes.Includes(local)
+	return segment.Nodes.Replace(donor, local), best.Node == local || p.hasStarted(choice) && !segment.Nodes.Includes(local)
 }
 
 func (p *RelocationPlanner) listVoters() (voters []string) {

@@ -65,3 +65,20 @@ func TestOnlyABacklogThatKeepsANodeBusyDelaysRebalancing(t *testing.T) {
 		require.Equal(t, expected, found, usedMillicores)
 	}
 }
+
+func TestNodeFinishesOnlyTheSegmentOfTheMirrorThatItHasStarted(t *testing.T) {
+	var logs []PlacedLog
+	for _, realm := range []string{"first", "second"} {
+		origin := Origin{Realm: realm, Watermark: makeMark(0, 20)}
+		origin.Placement = origin.Placement.Announce(placement.Start{Nodes: voters[:3]}).OpenNext()
+		origin.Placement = origin.Placement.Announce(placement.Start{After: makeMark(0, 10), Nodes: voters[1:4]}).OpenNext()
+		logs = append(logs, PlacedLog{Origin: origin})
+	}
+	reports, planner := makeReports(20, 20, 20, 20, 20), new(RelocationPlanner)
+	_, found := planner.Choose(startTime, makeView(reports, 3), listVoterMembers()[1:], "b", logs)
+	require.True(t, found)
+
+	logs[0].Placement, reports[4].Load.FreeBytes = placement.Placement{}, 8<<30
+	_, found = planner.Choose(startTime, makeView(reports, 3), listVoterMembers()[1:], "b", logs)
+	require.False(t, found)
+}
