@@ -8,6 +8,8 @@
 
 **Fix.** A standby refuses KurrentDB, consumer state and changes to builds, and closes its Kafka port. Its merged cursors have an offset from its realm ID, which also covers a new standby at an old address.
 
-**Tests.** `TestOldHeadquartersRefusesTheClientsThatStayAtItsAddress`, `TestStandbyAndPrimaryRefuseEachOthersMergedCursors` and `TestOneFileConfiguresBothRoles`.
+**The first fix was incomplete,** as an independent model tester showed. A status call before `init` cached the cursors without the offset, so the nodes of a new standby disagreed after a restart.
+
+**Tests.** `TestStandbyThatIsReadBeforeItsInitStillHasItsOwnCursors`, `TestOldHeadquartersRefusesTheClientsThatStayAtItsAddress`, `TestStandbyAndPrimaryRefuseEachOthersMergedCursors` and `TestOneFileConfiguresBothRoles`.
 
 **Cost.** Those clients cannot read from a standby. Its earlier merged cursors are refused once.

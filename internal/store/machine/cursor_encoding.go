@@ -86,7 +86,10 @@ func (v *View) loadMergedCursors() (*cursorEncoding, error) {
 		}
 		encoding.addAbandoned(v, abandoned, firstIndex)
 	}
-	cache.mergedCursors.Store(encoding)
+	// The offset of a standby depends on its first event.
+	if v.state.ownEnd > 0 {
+		cache.mergedCursors.Store(encoding)
+	}
 	return encoding, nil
 }
 

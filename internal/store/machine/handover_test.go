@@ -147,3 +147,12 @@ func TestStandbyAndPrimaryRefuseEachOthersMergedCursors(t *testing.T) {
 	_, primaryErr := other.View().ReadEvents(api.ReadEventsRequest{After: events[2].Cursor})
 	require.Equal(t, []api.Code{api.CodeFailedPrecondition, api.CodeFailedPrecondition}, []api.Code{api.CodeOf(standbyErr), api.CodeOf(primaryErr)}, errors.Join(standbyErr, primaryErr))
 }
+
+func TestStandbyThatIsReadBeforeItsInitStillHasItsOwnCursors(t *testing.T) {
+	standby := machinetest.Open(t, machine.Config{FS: vfs.NewMemory(), Realm: standbyRealm, StandbyFor: ownRealm})
+	require.Zero(t, standby.View().Position())
+	require.Zero(t, standby.View().Cursor())
+	standby.AppendEvents("event", 5)
+	_, err := standby.View().ReadEvents(api.ReadEventsRequest{After: 3})
+	require.Equal(t, api.CodeFailedPrecondition, api.CodeOf(err))
+}
