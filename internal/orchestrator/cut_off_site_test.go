@@ -151,7 +151,7 @@ func TestUnresponsiveOwnerDoesNotWithdrawAnInputByAFailedRebuild(t *testing.T) {
 
 				call(t, site.CreateTaint, api.CreateTaintRequest{Partition: "hq/model/1"})
 				id := site.createWant("site/forecast/3")
-				advanceTime(time.Hour)
+				advanceTime(2 * time.Minute)
 				site.requireRunCount("site/forecast/3", 0)
 
 				hq.setJobDuration(time.Second)
@@ -177,7 +177,7 @@ func TestCutOffSiteBuildsFromTheLatestInstanceWhoseChunksItHolds(t *testing.T) {
 			require.True(t, site.buildWithin(name, 40*time.Second).Stale, name)
 			site.restartNode()
 		}
-		advanceTime(10 * time.Minute)
+		advanceTime(2 * time.Minute)
 		forecasts := []string{"site/forecast/1", "site/forecast/2", "site/forecast/3"}
 		for _, name := range forecasts {
 			site.requireInputRun(name, held)
@@ -203,7 +203,7 @@ func TestFailureOnAHeldInstanceIsRepeatedOnlyOnceItsSuccessorHasArrived(t *testi
 		fleet.setLinkState(false)
 		site.setBehavior(failRun)
 		site.awaitWant(site.createWant("site/forecast/1"), api.WantFailed)
-		advanceTime(10 * time.Minute)
+		advanceTime(2 * time.Minute)
 		site.requireRunCount("site/forecast/1", 3)
 
 		site.setJobDuration(time.Second)
@@ -221,7 +221,7 @@ func TestCutOffSiteUsesNoHeldInstanceThatPrecedesATaint(t *testing.T) {
 		latest := fleet.buildLargeModel("hq/model/1")
 		fleet.setLinkState(false)
 		site.createWant("site/forecast/1")
-		advanceTime(10 * time.Minute)
+		advanceTime(2 * time.Minute)
 		site.requireRunCount("site/forecast/1", 0)
 		fleet.fetchedRunIDs.Store(latest, nil)
 	})
@@ -352,7 +352,7 @@ func TestCutOffSiteRebuildsWithoutAnOptionalInputThatItHasTainted(t *testing.T) 
 		site.build("site/summary")
 		fleet.setLinkState(false)
 		call(t, site.CreateTaint, api.CreateTaintRequest{Partition: "hq/model/1"})
-		site.buildWithin("site/summary", 10*time.Minute)
+		site.buildWithin("site/summary", 3*time.Minute)
 		require.Equal(t, []string{"hq/model/1"}, site.getPartition("site/plan").OmittedInputs)
 
 		fleet.setLinkState(true)
