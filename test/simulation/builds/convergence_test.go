@@ -190,7 +190,7 @@ func (f *fleet) listBlockers(rule oracle, name partitionName, isOptional bool) (
 		return []partitionName{name}
 	case verdict.state == stateFresh && !slices.ContainsFunc(listLineage(instance), func(ancestor *run) bool { return len(ancestor.omitted) > 0 }):
 		return nil
-	case lastRun != nil && lastRun.isCanceled && lastRun != instance:
+	case lastRun != nil && lastRun.isCanceled && lastRun != instance && (lastRun.scheduled.Replaces == nil || f.hasHadRestore()):
 		return []partitionName{name}
 	case verdict.state == stateFailed && rule.facts.findLastRun(name, factRunFailed).hasRandomFailure:
 		return []partitionName{name}

@@ -232,6 +232,7 @@ func (r *realm) observeTaintEvent(id string, event api.Event) {
 		created := snapshot{r.name: r.history.facts}.findLast(r.name, func(f *fact) bool { return f.taint != nil && f.taint.request == request })
 		if created.taint.partition.realm() == r.name {
 			r.recordFact(fact{kind: factTaintApplied, taint: created.taint})
+			r.checkAppliedTaint(created.taint)
 		}
 	case event.Type == model.TypeTaintRefused:
 		request.isRefused = true
