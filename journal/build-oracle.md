@@ -57,3 +57,11 @@ Of 23 one-line mutations of the rule, 16 failed within 131 seeds, and 12 of thos
 - ignore an undone retirement
 - let a taint cancel no reader
 - count an input that is not mirrored as fresh
+
+The oracle later gained a final cut with a liveness check, chunks that arrive after their records, a wider export, and checks of applied taints, canceled rebuilds and cut-off realms.
+Five of the seven now fail within 60 seeds. The fourth and the last still survive the default seeds.
+
+Of 10,200 new seeds, three disagreed. One was a [bug](bug-old-version-fails-later-want.md). In the other two the system errs on the safe side, and neither it nor the oracle was changed:
+
+- `TestWiderExportsAgreeWithTheOracle`, seed 7001275: a taint of an instance that an earlier failure had read also taints a later failure, which is then repeated.
+- `TestRandomPipelinesAgreeWithTheOracle`, seed 7000460: 20 ms after a resolved fork, a run omits an optional input that is fresh, and requests it.
