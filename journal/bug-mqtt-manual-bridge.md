@@ -11,6 +11,6 @@
 A run with 260,000 queued readings then lacked 20. Mosquitto 2.0.20's log showed that it had never sent them, and they came after the next reconnect. The release shows the same.
 `notifications false` and `max_inflight_messages 1` did not help. With `max_inflight_messages 0`, all 260,000 were stored in order, with and without a restart of Mosquitto, which used 95 MiB.
 
-**Test.** `TestManualBridgeLosesNothingInAnOutage` runs the block of docs/mqtt.md.
+**Test.** `TestManualBridgeLosesNothingInAnOutage` runs the block of docs/mqtt.md. It fails without the queue, but passes without `max_inflight_messages`: only the separate run showed that.
 
 **Cost.** The gateway's memory and disk.

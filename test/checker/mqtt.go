@@ -12,6 +12,8 @@ type DeviceHistory struct {
 	IsDuplicateFree bool
 	// The messages below AcknowledgedCount were acknowledged, and those below SentCount were sent at least once.
 	AcknowledgedCount, SentCount int
+	// WindowSize, unless it is 0, bounds the messages that were in flight at once, and so how far a repeat can go back.
+	WindowSize int
 	// Stored has the numbers in the order of the stream, or of the deliveries to a subscriber.
 	Stored []int
 }
@@ -39,6 +41,8 @@ func (h DeviceHistory) check() error {
 			next++
 		case h.IsDuplicateFree:
 			return fmt.Errorf("item %d repeats message %d", index, number)
+		case h.WindowSize > 0 && number < next-h.WindowSize:
+			return fmt.Errorf("item %d repeats message %d after message %d, which was sent after its acknowledgement", index, number, next-1)
 		}
 	}
 	if next < h.AcknowledgedCount {

@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/internal/base/notify"
+	"github.com/kolvana/realmlog/internal/fleet"
 	"github.com/kolvana/realmlog/test/checker"
 	"github.com/kolvana/realmlog/test/harness"
 )
@@ -46,7 +47,12 @@ type device struct {
 	// progress is AcknowledgedCount, or the count of distinct deliveries.
 	progress  atomic.Int64
 	violation error
+	// conn is the latest connection.
+	conn atomic.Pointer[net.Conn]
 }
+
+// addressList has the addresses that devices dial.
+type addressList struct{ atomic.Pointer[[]string] }
 
 func formatReading(number int) string { return fmt.Sprintf(`{"number": %d}`, number) }
 
@@ -58,16 +64,25 @@ func parseReading(payload []byte) int {
 
 func selectPacketID(number int) uint16 { return uint16(number%windowSize + 1) }
 
-func (d *device) run(ctx context.Context, random *rand.Rand, addresses []string) {
+func (d *device) run(ctx context.Context, random *rand.Rand, addresses *addressList) {
 	for ; d.violation == nil && ctx.Err() == nil; _ = notify.Sleep(ctx, 20*time.Millisecond) {
-		conn, err := net.Dial("tcp", addresses[random.IntN(len(addresses))])
+		candidates := *addresses.Load()
+		conn, err := net.Dial("tcp", candidates[random.IntN(len(candidates))])
 		if err != nil {
 			continue
 		}
+		d.conn.Store(&conn)
 		context.AfterFunc(ctx, func() { _ = conn.Close() })
 		if d.useConnection(ctx, conn, 1+random.IntN(400)) != nil || d.isSubscriber {
 			_ = conn.Close()
 		}
+	}
+}
+
+// leaveNode ends the device's connection if that is to address, as a timeout would.
+func (d *device) leaveNode(address string) {
+	if conn := d.conn.Load(); conn != nil && (*conn).RemoteAddr().String() == address {
+		_ = (*conn).SetDeadline(time.Now())
 	}
 }
 
@@ -156,15 +171,22 @@ func newDevices() []*device {
 	}
 	for _, added := range devices {
 		added.Device = added.topic
+		if !added.isSubscriber {
+			added.WindowSize = windowSize
+		}
 		added.IsDuplicateFree = added.topic != "at-least-once" && !added.isSubscriber
 	}
 	return devices
 }
 
-func waitForProgress(t *testing.T, devices []*device) {
+// waitForProgress also makes the devices leave the nodes with failedAddresses.
+func waitForProgress(t *testing.T, devices []*device, failedAddresses ...string) {
 	for _, waiting := range devices {
 		target := waiting.progress.Load() + 4*windowSize
 		harness.WaitUntil(t, func(context.Context) error {
+			for _, address := range failedAddresses {
+				waiting.leaveNode(address)
+			}
 			if progress := waiting.progress.Load(); progress < target {
 				return fmt.Errorf("device %s is at message %d, expected %d", waiting.Device, progress, target)
 			}
@@ -173,12 +195,65 @@ func waitForProgress(t *testing.T, devices []*device) {
 	}
 }
 
-func TestDevicesLoseNothingWhileNodesAreKilled(t *testing.T) {
-	f := startFleet(t, harness.Options{Shape: harness.Shape{HQNodes: 3}})
+// listAddresses returns those of all nodes but omittedName.
+func (f fixture) listAddresses(omittedName string) *[]string {
 	var addresses []string
 	for _, node := range f.Nodes() {
-		addresses = append(addresses, node.MQTTAddress)
+		if node.Name != omittedName {
+			addresses = append(addresses, node.MQTTAddress)
+		}
 	}
+	return &addresses
+}
+
+func TestDevicesLoseNothingWhileNodesAreKilled(t *testing.T) {
+	checkDevicesUnderFaults(t, harness.Options{}, func(f fixture, devices []*device, _ *addressList) {
+		for round := range *killCount {
+			waitForProgress(t, devices)
+			// The leader, a follower, and all nodes at once.
+			victims := [][]string{{f.WaitForLeader("hq").Name}, {f.ListFollowers("hq")[0].Name}, f.ListNodeNames("hq")}[round%3]
+			f.Kill(victims...)
+			if len(victims) == 1 {
+				waitForProgress(t, devices)
+			}
+			f.Restart(victims...)
+			f.WaitForReady(victims...)
+		}
+	})
+}
+
+func TestDevicesKeepTheirOrderWhileNodesArePausedAndCutOff(t *testing.T) {
+	checkDevicesUnderFaults(t, harness.Options{ProxyPeers: true}, func(f fixture, devices []*device, addresses *addressList) {
+		for round := range 4 {
+			waitForProgress(t, devices)
+			victim := []*fleet.Node{f.ListFollowers("hq")[0], f.WaitForLeader("hq")}[round%2]
+			// Each device moves to the victim, so that this has messages of all when it fails.
+			addresses.Store(&[]string{victim.MQTTAddress})
+			waitForProgress(t, devices, *f.listAddresses(victim.Name)...)
+			if round < 2 {
+				f.Pause(victim.Name)
+			} else {
+				f.PartitionPeers("hq", victim.Name)
+			}
+			addresses.Store(f.listAddresses(victim.Name))
+			waitForProgress(t, devices, victim.MQTTAddress)
+			if round < 2 {
+				f.Resume(victim.Name)
+			} else {
+				f.BlockPeers("hq")
+			}
+			f.WaitForReady(victim.Name)
+			addresses.Store(f.listAddresses(""))
+		}
+	})
+}
+
+// checkDevicesUnderFaults runs devices against three nodes during injectFaults, and checks their histories.
+func checkDevicesUnderFaults(t *testing.T, options harness.Options, injectFaults func(fixture, []*device, *addressList)) {
+	options.HQNodes = 3
+	f := startFleet(t, options)
+	addresses := new(addressList)
+	addresses.Store(f.listAddresses(""))
 	devices := newDevices()
 	source, subscriber := devices[0], devices[len(devices)-1]
 	subscribing, _ := connectV3(t, dial(t, f.address), newV3Connect(subscriber.Device, false))
@@ -198,17 +273,7 @@ func TestDevicesLoseNothingWhileNodesAreKilled(t *testing.T) {
 	for index, started := range devices {
 		running.Go(func() { started.run(ctx, rand.New(rand.NewPCG(1, uint64(index))), addresses) })
 	}
-	for round := range *killCount {
-		waitForProgress(t, devices)
-		// The leader, a follower, and all nodes at once.
-		victims := [][]string{{f.WaitForLeader("hq").Name}, {f.ListFollowers("hq")[0].Name}, f.ListNodeNames("hq")}[round%3]
-		f.Kill(victims...)
-		if len(victims) == 1 {
-			waitForProgress(t, devices)
-		}
-		f.Restart(victims...)
-		f.WaitForReady(victims...)
-	}
+	injectFaults(f, devices, addresses)
 	waitForProgress(t, devices)
 	stopDevices()
 
