@@ -212,6 +212,9 @@ func (m *Memory) Rename(oldPath, newPath string) error {
 	})
 }
 
+// DropCache implements FS. A Memory has no cache.
+func (m *Memory) DropCache(string) {}
+
 // MkdirAll implements FS.
 func (m *Memory) MkdirAll(path string) error {
 	return m.runOperation("", path, func() error {

@@ -215,3 +215,12 @@ func (f *osFile) Size() (int64, error) {
 	}
 	return info.Size(), nil
 }
+
+// DropCache implements FS.
+func (o *OS) DropCache(path string) {
+	// The read that follows reports any problem with the file.
+	if file, err := os.Open(path); err == nil {
+		_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
+		_ = file.Close()
+	}
+}
