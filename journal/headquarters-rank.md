@@ -18,7 +18,7 @@ The rejected ones were ruled out by counter-examples, and not built.
 
 ## Design
 
-A **proof** may be years old. It fences a history only if that has a lower promotion, and differs from the proof's lineage by nothing but recoveries and promotions.
+A **proof** may be years old. It fences a history only if that has a lower epoch, and differs from the proof's lineage by nothing but recoveries and promotions.
 A restore therefore stays the operator's way out.
 
 An **answer** from a configured address of the other data centre, after a read barrier there, shows a running realm. Any two ranks then compare, and the lower side fences itself.

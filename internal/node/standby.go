@@ -96,3 +96,31 @@ func (b standbyBuilds) CancelBackfill(context.Context, api.CancelRequest) (api.B
 func (b standbyBuilds) GetOperation(context.Context, api.GetOperationRequest) (api.Operation, error) {
 	return api.Operation{}, b.newRefusal()
 }
+
+func (b standbyBuilds) ListJobs(ctx context.Context, request api.BuildListRequest) (api.JobList, error) {
+	return listNamedRealm(ctx, b, b.Builds.ListJobs, request)
+}
+
+func (b standbyBuilds) ListWants(ctx context.Context, request api.BuildListRequest) (api.WantList, error) {
+	return listNamedRealm(ctx, b, b.Builds.ListWants, request)
+}
+
+func (b standbyBuilds) ListRuns(ctx context.Context, request api.BuildListRequest) (api.RunList, error) {
+	return listNamedRealm(ctx, b, b.Builds.ListRuns, request)
+}
+
+func (b standbyBuilds) ListTaints(ctx context.Context, request api.BuildListRequest) (api.TaintList, error) {
+	return listNamedRealm(ctx, b, b.Builds.ListTaints, request)
+}
+
+func (b standbyBuilds) ListBackfills(ctx context.Context, request api.BuildListRequest) (api.BackfillList, error) {
+	return listNamedRealm(ctx, b, b.Builds.ListBackfills, request)
+}
+
+// listNamedRealm refuses a request without a Realm, whose empty list would pass for that of the primary.
+func listNamedRealm[List any](ctx context.Context, b standbyBuilds, list func(context.Context, api.BuildListRequest) (List, error), request api.BuildListRequest) (empty List, _ error) {
+	if request.Realm == "" {
+		return empty, b.newRefusal()
+	}
+	return list(ctx, request)
+}

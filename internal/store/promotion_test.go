@@ -161,3 +161,8 @@ func TestStandbyRefusesACancel(t *testing.T) {
 		return err
 	}), "no incomplete planned switch")
 }
+
+func TestStandbyRefusesARetirement(t *testing.T) {
+	_, err := startStandbyNode(t).RetireRealm(t.Context(), api.RetireRequest{Realm: "primary"})
+	require.ErrorContains(t, err, "send the request to realm")
+}

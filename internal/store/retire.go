@@ -10,6 +10,9 @@ import (
 // RetireRealm implements api.Maintenance.
 func (s *Store) RetireRealm(ctx context.Context, request api.RetireRequest) (api.Retirement, error) {
 	retirement := api.Retirement{Realm: request.Realm, Retired: !request.Undo}
+	if roles := s.config.Roles; s.config.Realm == roles.Standby {
+		return retirement, api.Errorf(api.CodeFailedPrecondition, "a standby copies the retirements of its primary; send the request to realm %q", roles.Primary)
+	}
 	err := s.readOnce(ctx, false, func(view *machine.View) error {
 		origin, isMirrored := view.Origin(request.Realm)
 		if !isMirrored && !s.machine.IsDeclared(request.Realm) {

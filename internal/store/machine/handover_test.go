@@ -23,6 +23,11 @@ func buildLineage(ids ...string) (lineage machine.Lineage) {
 }
 
 func TestRankOrdersEveryPairOfHistories(t *testing.T) {
+	// A site may remember a destroyed data centre, whose promotion must not end an independent one.
+	one, other := buildLineage("init", machine.NewPromotionID("1.one")), buildLineage("init", machine.NewPromotionID("1.other"))
+	require.False(t, one.Overrides(other.ComputeRank()) || other.Overrides(one.ComputeRank()))
+	require.NotZero(t, one.ComputeRank().Compare(other.ComputeRank()))
+
 	first, second := machine.NewPromotionID("12345678-without-epoch"), machine.NewPromotionID("2.second")
 	for name, test := range map[string]struct {
 		higher, lower machine.Lineage

@@ -58,7 +58,7 @@ func (l Lineage) ComputeRank() history.Rank {
 // That includes every history that l Supersedes. It excludes those after an init or a restore that l
 // lacks, because an operator may have made that when both data centres were lost.
 func (l Lineage) Overrides(other history.Rank) bool {
-	return l.Contains(other.Base) && l.ComputeRank().ComparePromotions(other) > 0
+	return l.Contains(other.Base) && l.ComputeRank().Epoch > other.Epoch
 }
 
 // Promotion is the latest promotion of an origin that this realm has learned from the origin itself.
