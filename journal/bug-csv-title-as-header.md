@@ -6,8 +6,8 @@
 
 **Cause.** Any skipped row without values could be the header.
 
-**Fix.** A row with a value between the two rules that out. A title directly above such a header still looks like a header with units; `--skip-lines` decides.
+**Fix.** With a row of values between the two, the file is refused, and `--skip-lines` decides. The first fix took the later row, and a tester then stored the units below a row of sensor heights as the header. A title directly above such a header still looks like a header with units.
 
-**Test.** `TestSkippedTitleAboveRowsWithValuesIsNoHeader`.
+**Test.** `TestSkipRowsDoesNotGuessAHeaderAcrossRowsWithValues`.
 
-**Cost.** None.
+**Cost.** Such files need `--skip-lines`.

@@ -6,8 +6,9 @@
 
 **Cause.** The token's cursor passes every event that the filter omits, and an age is another filter at each run.
 
-**Fix.** The command prints a token with only the received events. Commit times rise within an origin, so those points precede every omitted event.
+**Fix.** The command finds the first omitted event, and puts the token's cursor before it. Commit times rise within an origin, so the points precede every omitted event.
+The first fix dropped the cursor. A tester showed that a rare filter then needed deleted events at a cut-off site.
 
 **Test.** `TestTokenOfAReplayWithUntilPassesNoLaterEvent`.
 
-**Cost.** The next run examines the events after each point again. A priority replay with `--until` prints no token.
+**Cost.** One more read. A priority replay with `--until` prints no token.

@@ -51,7 +51,9 @@ func newReplayCommand() *cobra.Command {
 					return group.printEvents(ctx, &printer, store, request, progress)
 				}
 				if !command.Flags().Changed("consumer") {
-					return printer.printResumableReplay(explainEmptyReplay(ctx, store, request), !request.Filter.Until.IsZero())
+					return printer.printResumableReplay(explainEmptyReplay(ctx, store, request), func(token api.Token) (api.Token, error) {
+						return rewindToUntil(ctx, store, request, token)
+					})
 				}
 				if err := checkOrigins(ctx, store, request, request.Filter.Origins); err != nil {
 					return err
@@ -190,7 +192,7 @@ func (p *eventPrinter) printConsumer(ctx context.Context, pages iter.Seq2[api.Ev
 
 // printResumableReplay is printReplay, followed on standard error by the token that resumes after the last printed event.
 // That includes a replay whose cursors a new merged order has made invalid.
-func (p *eventPrinter) printResumableReplay(pages iter.Seq2[api.EventPage, error], hasUntil bool) error {
+func (p *eventPrinter) printResumableReplay(pages iter.Seq2[api.EventPage, error], rewindToken func(api.Token) (api.Token, error)) error {
 	var token api.Token
 	var unverifiedOrigins []string
 	isResumable := false
@@ -213,27 +215,16 @@ func (p *eventPrinter) printResumableReplay(pages iter.Seq2[api.EventPage, error
 	if err != nil && !isResumable || token == "" {
 		return err
 	}
-	if hasUntil {
-		if token = removeCursor(token); token == "" {
-			fmt.Fprintln(p.command.ErrOrStderr(), "this replay has no token, because that would pass the events after --until")
-			return err
-		}
+	token, rewindErr := rewindToken(token)
+	if rewindErr != nil || token == "" {
+		fmt.Fprintln(p.command.ErrOrStderr(), "this replay has no token, because that could pass the events after --until")
+		return cmp.Or(err, rewindErr)
 	}
 	if len(unverifiedOrigins) > 0 {
 		fmt.Fprintf(p.command.ErrOrStderr(), "the mirrors of %s have not reached the start of this replay, so it has none of their events yet\n", strings.Join(unverifiedOrigins, ", "))
 	}
 	fmt.Fprintf(p.command.ErrOrStderr(), "resume with --token %s\n", token)
 	return err
-}
-
-// removeCursor returns a token that passes only the received events, so that a replay with a later Until gets those that this one has omitted.
-// It is empty for a token that depends on its cursor, and for that of a priority replay.
-func removeCursor(text api.Token) api.Token {
-	token, err := history.DecodeToken(text)
-	if err != nil || token.IsBare {
-		return ""
-	}
-	return (&history.Token{Points: token.Points, Realm: token.Realm}).Encode()
 }
 
 // printReplay calls acknowledge with the last event of each page, once that is written.

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/log/history"
 	"github.com/kolvana/realmlog/test/harness"
 )
 
@@ -28,6 +29,9 @@ func TestTokenOfAReplayWithUntilPassesNoLaterEvent(t *testing.T) {
 		require.Equal(t, 2, strings.Count(first.Stdout, "\n"), first.Stderr)
 		match := regexp.MustCompile(`resume with --token (\S+)`).FindStringSubmatch(first.Stderr)
 		require.NotNil(t, match, first.Stderr)
+		token, err := history.DecodeToken(api.Token(match[1]))
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, token.Cursor, api.Cursor(page.Events[1].Position), "the next replay must not examine earlier events again")
 		second := local.RunCommand("hq", append(arguments, "2199-01-01", "--token", match[1])...)
 		require.Equal(t, 3, strings.Count(second.Stdout, "\n"), second.Stderr)
 	}

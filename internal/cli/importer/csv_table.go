@@ -82,21 +82,19 @@ func selectHeader(rows []row) (row, error) {
 	if slices.ContainsFunc(last.cells, isValue) {
 		return last, nil
 	}
-	// No row with a value lies between a header and its units.
-	var candidates []row
-	for _, other := range rows {
-		if slices.ContainsFunc(other.cells, isValue) {
-			candidates = nil
-		} else if len(other.cells) == len(last.cells) {
-			candidates = append(candidates, other)
-		}
-	}
+	candidates := slices.DeleteFunc(slices.Clone(rows), func(other row) bool {
+		return len(other.cells) != len(last.cells) || slices.ContainsFunc(other.cells, isValue)
+	})
 	widest := slices.MaxFunc(candidates, func(first, second row) int { return first.countFilledCells() - second.countFilledCells() })
 	candidates = slices.DeleteFunc(candidates, func(other row) bool { return other.countFilledCells() < widest.countFilledCells() })
 	if named := slices.DeleteFunc(slices.Clone(candidates), row.hasUnitSymbol); len(named) > 0 {
 		candidates = named
 	}
-	if len(candidates) > 1 {
+	// Rows with values follow a title, but also a header, as the heights of sensors do.
+	isAboveValues := slices.ContainsFunc(rows, func(other row) bool {
+		return other.lineNumber > candidates[0].lineNumber && slices.ContainsFunc(other.cells, isValue)
+	})
+	if len(candidates) > 1 || isAboveValues {
 		return row{}, last.refuse("this row or line %d can be the header; "+
 			"instead of --skip-rows, pass --skip-lines with the numbers of the lines to omit", candidates[0].lineNumber)
 	}

@@ -55,12 +55,21 @@ func TestFinishedJSONLinesBeforeAnIncompleteOneAreStored(t *testing.T) {
 	}
 }
 
-func TestSkippedTitleAboveRowsWithValuesIsNoHeader(t *testing.T) {
-	for header, expected := range map[string]string{"Time,°C": `{"Time":"09:00","°C":"21.4"}`, ",level": `{"column_1":"09:00","level":"21.4"}`} {
-		text := "Name,Greenhouse North\nSerial,10442\nInterval,300\n" + header + "\n09:00,21.4\n"
-		data, err := importData(t, strings.NewReader(text), Options{Format: FormatCSV, CSV: CSVOptions{SkipRows: 3}})
+func TestSkipRowsDoesNotGuessAHeaderAcrossRowsWithValues(t *testing.T) {
+	for _, example := range []struct {
+		preamble, expected string
+		skipped            LineRanges
+	}{
+		{"Name,North\nSerial,10442\nTime,°C\n", `{"Time":"09:00","°C":"21.4"}`, LineRanges{{1, 2}}},
+		{"Name,North\nSerial,10442\n,level\n", `{"column_1":"09:00","level":"21.4"}`, LineRanges{{1, 2}}},
+		{"time,level\nheight,2\n-,°C\n", `{"time":"09:00","level":"21.4"}`, LineRanges{{2, 3}}},
+	} {
+		text := example.preamble + "09:00,21.4\n"
+		_, err := importData(t, strings.NewReader(text), Options{Format: FormatCSV, CSV: CSVOptions{SkipRows: 2}})
+		require.ErrorContains(t, err, "--skip-lines")
+		data, err := importData(t, strings.NewReader(text), Options{Format: FormatCSV, SkipLines: example.skipped})
 		require.NoError(t, err)
-		require.Equal(t, expected+"\n", data)
+		require.Equal(t, example.expected+"\n", data)
 	}
 }
 
