@@ -127,6 +127,9 @@ func Open(log *eventlog.Log, root Root, cache *PageCache) *Checkpoint {
 	return &Checkpoint{Root: root, pages: openTable(log, root, cache)}
 }
 
+// SetPendingEvents supplies pages that the log does not have yet. It must precede the first read, and events must be consecutive and stay unchanged.
+func (c *Checkpoint) SetPendingEvents(events []api.Event) { c.pages.pendingEvents = events }
+
 // FindSummary returns the summary of stream.
 func (c *Checkpoint) FindSummary(stream string) (Summary, error) {
 	if c.Floor.Position == 0 {

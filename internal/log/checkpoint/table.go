@@ -27,6 +27,8 @@ type table struct {
 	decryptPage func([]byte) ([]byte, error)
 	cache       *PageCache
 	id          uint64
+	// pendingEvents are consecutive, and replace those of log at their positions.
+	pendingEvents []api.Event
 }
 
 func openTable(log *eventlog.Log, root Root, cache *PageCache) *table {
@@ -52,13 +54,20 @@ func readAlone(log *eventlog.Log, position api.Position) ([]byte, error) {
 	return events[0].Data, err
 }
 
+func (t *table) readEncodedPage(position api.Position, readPage readPageFunc) ([]byte, error) {
+	if events := t.pendingEvents; len(events) > 0 && events[0].Position <= position && position <= events[len(events)-1].Position {
+		return events[position-events[0].Position].Data, nil
+	}
+	return readPage(t.log, position)
+}
+
 func (t *table) loadPage(position api.Position, readPage readPageFunc) (indexedPage, error) {
 	key := pageKey{t.id, position}
 	loaded, isCached := t.cache.findPage(key)
 	if isCached {
 		return loaded, nil
 	}
-	encoded, err := readPage(t.log, position)
+	encoded, err := t.readEncodedPage(position, readPage)
 	if err == nil {
 		encoded, err = t.decryptPage(encoded)
 	}

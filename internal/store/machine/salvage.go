@@ -40,13 +40,16 @@ func (v *View) evaluateAppends(entries []core.Entry) ([]api.Event, error) {
 	own := v.machine.own
 	b := batch{realm: v.machine.realm, own: own, policy: v.machine.config.RetentionPolicy, state: v.state, storedEnd: v.state.ownEnd, deleted: own.Checkpoint()}
 	for _, entry := range entries {
+		b.state.format = max(b.state.format, entry.Format)
 		b.entryTime = clampCommitTime(entry.Time, b.state.commitTime)
 		for _, command := range entry.Commands {
 			if b.state.supersession != nil || len(command) > 0 && (command[0] == commandSupersession || command[0] == commandRoleChange) {
 				// No later append is accepted in this role.
 				return b.events, nil
 			}
-			if b.appends = DecodeAppendCommand(command); b.appends == nil || b.isOfEarlierRole(command) {
+			b.appends = DecodeAppendCommand(command)
+			isFloor := len(command) > 0 && command[0] == commandFloor
+			if b.appends == nil && !isFloor || b.isOfEarlierRole(command) {
 				continue
 			}
 			// Only the writer of the log may answer lookups in advance.
@@ -56,6 +59,12 @@ func (v *View) evaluateAppends(entries []core.Entry) ([]api.Event, error) {
 			if err := b.evaluateCommand(command, new(outcome)); err != nil {
 				return nil, err
 			}
+		}
+		if b.hasNewFloor {
+			// The floor decides which of the later appends are refused as expired.
+			b.deleted = v.machine.config.Resources.OpenCheckpoint(own.EventLog(), b.state.deleted)
+			b.deleted.SetPendingEvents(b.events)
+			b.hasNewFloor = false
 		}
 	}
 	return b.events, nil
