@@ -20,7 +20,7 @@ import (
 // ErrDiverged ends Run if the node has applied what its realm's log lacks. The next Open quarantines its logs, and it is rebuilt from its peers.
 var ErrDiverged = core.ErrDiverged
 
-// comparisonTimeout bounds the wait for one peer in compareWithPeer.
+// comparisonTimeout bounds the wait for one peer in a periodic comparison, and in the first round at boot.
 const comparisonTimeout = time.Second
 
 // comparison is the result of comparing the chain hash of a log with the confirmed peers.
@@ -28,6 +28,20 @@ type comparison struct {
 	agreeing []string
 	// conflicting has the mark of each peer with another history.
 	conflicting map[string]event.Mark
+}
+
+// comparisonOutcome is the result of compareWithPeer.
+type comparisonOutcome int
+
+const (
+	comparisonCompleted comparisonOutcome = iota
+	// comparisonDeclined means that the peer is not running, not confirmed, or cannot read the mark.
+	comparisonDeclined
+	comparisonTimedOut
+)
+
+func isProbeTimeout(err error) bool {
+	return errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded)
 }
 
 // compareWithPeers compares log at position, or at the end of a peer's log if that is lower.
@@ -39,7 +53,7 @@ func (s *Store) compareWithPeers(ctx context.Context, log machine.Log, position 
 			continue
 		}
 		response, err := s.probePeer(ctx, peer, probeRequest{logName: log.PeerName, position: position}, probeTimeout)
-		timedOutPeers[peer.Name] = errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded)
+		timedOutPeers[peer.Name] = isProbeTimeout(err)
 		if err != nil || !response.isConfirmed {
 			continue
 		}
@@ -79,35 +93,45 @@ func (s *Store) checkDivergence(ctx context.Context, log machine.Log) error {
 
 // compareWithPeer compares the own log and the merge log with peer, unless agreedPositions has their ends, and
 // updates that map. It calls checkDivergence on a conflict.
-func (s *Store) compareWithPeer(ctx context.Context, peer api.Member, agreedPositions map[string]api.Position) error {
+func (s *Store) compareWithPeer(ctx context.Context, peer api.Member, agreedPositions map[string]api.Position, timeout time.Duration) (comparisonOutcome, error) {
 	for _, log := range s.machine.View().LocalLogs() {
 		if agreedPositions[log.Name] == log.Committed {
 			continue
 		}
-		response, err := s.probePeer(ctx, peer, probeRequest{logName: log.PeerName, position: log.Committed}, comparisonTimeout)
+		response, err := s.probePeer(ctx, peer, probeRequest{logName: log.PeerName, position: log.Committed}, timeout)
+		if isProbeTimeout(err) {
+			return comparisonTimedOut, nil
+		}
 		if err != nil || !response.isConfirmed {
-			break
+			return comparisonDeclined, nil
 		}
 		if log.Events.Contains(response.mark) {
 			agreedPositions[log.Name] = response.mark.Position
 		} else if err := s.checkDivergence(ctx, log); err != nil {
-			return err
+			return comparisonCompleted, err
+		}
+	}
+	return comparisonCompleted, nil
+}
+
+// compareWithLeader keeps a node that boots with another history from serving. A timeout is no result:
+// the other peers are asked instead, and the round is repeated while another node leads.
+func (s *Store) compareWithLeader(ctx context.Context) error {
+	for timeout := comparisonTimeout; ctx.Err() == nil; timeout = min(2*timeout, probeTimeout) {
+		peers, leader := s.listPeers(), s.consensus.Status().Leader
+		index := slices.IndexFunc(peers, func(peer api.Member) bool { return peer.Name == leader })
+		if index < 0 {
+			return nil
+		}
+		peers[0], peers[index] = peers[index], peers[0]
+		for _, peer := range peers {
+			outcome, err := s.compareWithPeer(ctx, peer, map[string]api.Position{}, timeout)
+			if outcome == comparisonCompleted || outcome == comparisonDeclined && peer.Name == leader {
+				return err
+			}
 		}
 	}
 	return nil
-}
-
-// compareWithLeader keeps a node that boots with another history from serving.
-func (s *Store) compareWithLeader(ctx context.Context) error {
-	peers := s.listPeers()
-	index := slices.IndexFunc(peers, func(peer api.Member) bool { return peer.Name == s.consensus.Status().Leader })
-	if index < 0 {
-		return nil
-	}
-	// Unreachable peers must not delay the boot; runComparisons waits for them.
-	ctx, cancel := context.WithTimeout(ctx, 3*comparisonTimeout)
-	defer cancel()
-	return s.compareWithPeer(ctx, peers[index], map[string]api.Position{})
 }
 
 // runComparisons compares the logs with a random peer whenever they have grown.
@@ -119,7 +143,7 @@ func (s *Store) runComparisons(ctx context.Context) error {
 		if len(peers) == 0 || !s.consensus.Status().Confirmed {
 			continue
 		}
-		if err := s.compareWithPeer(ctx, peers[rand.IntN(len(peers))], agreedPositions); err != nil {
+		if _, err := s.compareWithPeer(ctx, peers[rand.IntN(len(peers))], agreedPositions, comparisonTimeout); err != nil {
 			return err
 		}
 	}
