@@ -36,6 +36,7 @@ Hashes from between eaad2ed and 4e80d14, and from between 95c02e4 and 4250d2a, n
 | [rebuild](rebuild.md) | Why does a rebuild raise the live p99? |
 | [realm-clock](realm-clock.md) | What happens when all clocks of a realm are wrong? |
 | [format-versions](format-versions.md) | How do formats change while two releases run together? |
+| [undecidable-restarts](undecidable-restarts.md) | Which losses after `init`, `adopt` or a rollback can no node detect? |
 | [adoption](adoption.md) | When may a realm continue from copied directories? |
 
 ## Storage

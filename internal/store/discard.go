@@ -15,12 +15,8 @@ import (
 	"github.com/kolvana/realmlog/internal/store/machine"
 )
 
-const (
-	// discardCheckInterval is the shortest pause between two comparisons of the discarded appends with the log.
-	discardCheckInterval = time.Second
-	// maxUncommittedSets bounds the sets that ordinary changes of leader leave.
-	maxUncommittedSets = 32
-)
+// discardCheckInterval is the shortest pause between two comparisons of the discarded appends with the log.
+const discardCheckInterval = time.Second
 
 // keepDropped preserves what is about to leave the WAL. A failure must not stop a node after an ordinary change of leader.
 func (s *Store) keepDropped(dropped wire.Dropped) {
@@ -83,7 +79,6 @@ func (s *Store) countDiscarded(passCounts map[discarded.Set]int) error {
 		return err
 	}
 	var total uint64
-	uncommittedSetCount := 0
 	for _, set := range slices.Backward(sets) {
 		switch set.Kind() {
 		case discarded.KindCommitted:
@@ -92,11 +87,9 @@ func (s *Store) countDiscarded(passCounts map[discarded.Set]int) error {
 		case discarded.KindUnreadable:
 			total++
 		case discarded.KindUncommitted:
-			uncommittedSetCount++
+			// It may be the only copy of an acknowledged append, so only an operator deletes what the log lacks.
 			passCounts[set]++
-			if uncommittedSetCount > maxUncommittedSets {
-				err = errors.Join(err, s.discarded.DeleteSet(set))
-			} else if passCounts[set] == int(probeTimeout/discardCheckInterval) {
+			if passCounts[set] == int(probeTimeout/discardCheckInterval) {
 				_, pruneErr := s.pruneSet(set)
 				err = errors.Join(err, pruneErr)
 			}
