@@ -11,7 +11,7 @@ import (
 // Archive is the bucket or directory to which the realm uploads its logs. All of its nodes need the same one.
 type Archive struct {
 	URL string `yaml:"url,omitempty"`
-	// MountPoint must be mounted for each request to a directory. Empty selects the nearest one that is mounted or in /etc/fstab.
+	// MountPoint must be mounted for each request to a directory. Empty selects the nearest one that is mounted, in /etc/fstab or in a mount unit.
 	MountPoint string `yaml:"mount_point,omitempty"`
 	// Interval separates the restore points. 0 selects the default.
 	Interval time.Duration `yaml:"interval,omitempty"`

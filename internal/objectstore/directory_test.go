@@ -58,10 +58,13 @@ func TestDirectoryRefusesRequestsWhileItsFilesystemIsUnmounted(t *testing.T) {
 	for name, test := range map[string]struct {
 		fstabOptions, configured string
 		wasMounted, isRefused    bool
+		unitOptions              string
 	}{
 		"ordinary directory":  {},
 		"in fstab":            {fstabOptions: "hard,nofail", isRefused: true},
 		"bind mount in fstab": {fstabOptions: "bind"},
+		"mount unit":          {unitOptions: "hard", isRefused: true},
+		"bind mount unit":     {unitOptions: "bind"},
 		"mounted before":      {wasMounted: true, isRefused: true},
 		"configured":          {configured: "volume", isRefused: true},
 		"configured as root":  {fstabOptions: "defaults", wasMounted: true, configured: "/"},
@@ -71,9 +74,13 @@ func TestDirectoryRefusesRequestsWhileItsFilesystemIsUnmounted(t *testing.T) {
 			require.NoError(t, err)
 			volume, isMounted := filepath.Join(root, "volume"), test.wasMounted
 			require.NoError(t, os.MkdirAll(filepath.Join(volume, "archive"), 0o700))
-			originalPath, originalRead := fstabPath, readDevice
-			t.Cleanup(func() { fstabPath, readDevice = originalPath, originalRead })
-			fstabPath = filepath.Join(root, "fstab")
+			originalPath, originalDirectory, originalRead := fstabPath, mountUnitDirectory, readDevice
+			t.Cleanup(func() { fstabPath, mountUnitDirectory, readDevice = originalPath, originalDirectory, originalRead })
+			fstabPath, mountUnitDirectory = filepath.Join(root, "fstab"), root
+			if test.unitOptions != "" {
+				unit := "[Mount]\nWhat=server:/export\n#Where=/\nWhere = " + volume + "\nOptions=" + test.unitOptions + "\n"
+				require.NoError(t, os.WriteFile(filepath.Join(root, "volume.mount"), []byte(unit), 0o600))
+			}
 			readDevice = func(path string) (uint64, error) {
 				if isMounted && strings.HasPrefix(filepath.Clean(path), volume) {
 					return 2, nil

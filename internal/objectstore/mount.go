@@ -12,6 +12,9 @@ import (
 // fstabPath lists the mount points that the machine is configured to have.
 var fstabPath = "/etc/fstab"
 
+// mountUnitDirectory has the administrator's systemd mount units. Those of the distribution may be disabled.
+var mountUnitDirectory = "/etc/systemd/system"
+
 // readDevice returns the ID of the filesystem that has path.
 var readDevice = func(path string) (uint64, error) {
 	var status syscall.Stat_t
@@ -37,13 +40,13 @@ func isMounted(path string) bool {
 	return path == "/" || err == nil && parentErr == nil && device != parentDevice
 }
 
-// findMountPoint returns the nearest directory, from path upwards, that is a mount point now or in fstabPath.
+// findMountPoint returns the nearest directory, from path upwards, that is a mount point now, in fstabPath or in mountUnitDirectory.
 func findMountPoint(path string) (string, error) {
 	path, err := filepath.EvalSymlinks(path)
 	if err != nil {
 		return "", err
 	}
-	configured := listConfiguredMountPoints()
+	configured := append(listConfiguredMountPoints(), listUnitMountPoints()...)
 	for !isMounted(path) && !slices.Contains(configured, path) {
 		path = filepath.Dir(path)
 	}
@@ -57,6 +60,23 @@ func listConfiguredMountPoints() (paths []string) {
 		fields := strings.Fields(line)
 		if len(fields) >= 4 && !strings.HasPrefix(fields[0], "#") && !strings.Contains(fields[3], "bind") {
 			paths = append(paths, filepath.Clean(strings.ReplaceAll(fields[1], `\040`, " ")))
+		}
+	}
+	return paths
+}
+
+// listUnitMountPoints is listConfiguredMountPoints for the units in mountUnitDirectory.
+func listUnitMountPoints() (paths []string) {
+	unitPaths, _ := filepath.Glob(filepath.Join(mountUnitDirectory, "*.mount"))
+	for _, unitPath := range unitPaths {
+		unit, _ := os.ReadFile(unitPath)
+		settings := map[string]string{}
+		for line := range strings.Lines(string(unit)) {
+			key, value, _ := strings.Cut(line, "=")
+			settings[strings.TrimSpace(key)] = strings.TrimSpace(value)
+		}
+		if settings["Where"] != "" && !strings.Contains(settings["Options"], "bind") {
+			paths = append(paths, filepath.Clean(settings["Where"]))
 		}
 	}
 	return paths
