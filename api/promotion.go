@@ -21,7 +21,7 @@ type Promotion struct {
 	// ParentPosition is the last position kept from the previous incarnation, and ParentTime its commit time.
 	ParentPosition Position  `json:"parent_position"`
 	ParentTime     time.Time `json:"parent_time"`
-	// IsLossless is true if the primary has handed over every event, or in a dry run, if it will be asked to.
+	// IsLossless is true if the primary has handed over every event of its current histories, or in a dry run, if it will be asked to. Omitted lists the fork archives that are not kept.
 	IsLossless bool `json:"is_lossless"`
 	// IsComplete is true once the nodes serve Realm. Until then, ParentPosition can still rise.
 	IsComplete bool `json:"is_complete"`

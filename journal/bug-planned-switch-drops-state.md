@@ -8,7 +8,7 @@
 
 **Fix.** The standby asks for a `Handover`, copies the priority batches into its own generation of each mirror, and commits marks, losses, fences and retirements with the role change. It also polls the retirements, for an unplanned promotion, and so refuses `retire`, which an independent model tester saw it undo.
 
-**Open.** A missing fork archive is listed, but not copied. A mirror receives only its origin's current history, and an archive must precede its successor in the list of histories. A refusal would forbid every planned switch to a standby that has joined after a fork.
+**Open.** A missing fork archive is listed, but not copied. A mirror receives only its origin's current history, and an archive must precede its successor in the list of histories. See [the second attempt](bug-planned-switch-claims-no-loss.md).
 
 **Tests.** `TestPlannedSwitchHandsOverPriorityEventsAndRetirements`, `TestPlannedSwitchCarriesFencesAndRetirements` and `TestEveryFieldOfTheStateIsClassifiedForARoleChange`.
 

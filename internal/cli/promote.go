@@ -27,7 +27,7 @@ func newPromoteCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "promote",
 		Short: "Make a standby serve the realm of headquarters",
-		Long: "Run this against the standby. While headquarters is linked, it hands over every event first, or the command fails. " +
+		Long: "Run this against the standby. While headquarters is linked, it hands over the events of every current history first, or the command fails. " +
 			"Otherwise its events that the standby lacks are lost. After an interruption, repeat the command.",
 		Example: "  realmlog promote --endpoint standby-1:7401 --dry-run\n  realmlog promote --endpoint standby-1:7401 --yes",
 		Args:    rejectArguments,
@@ -61,6 +61,11 @@ func runPromotion(command *cobra.Command, request api.PromoteRequest) error {
 	}
 	if request.Cancel {
 		return cancelPlannedSwitch(command, request, result, promote)
+	}
+	if request.Planned {
+		if err := checkForkArchives(result); err != nil {
+			return err
+		}
 	}
 	verb := "would promote"
 	if result.IsComplete {
@@ -141,13 +146,33 @@ func isMixedRealmsError(err error) bool {
 	return api.CodeOf(err) == api.CodeInvalidArgument && strings.Contains(err.Error(), client.MixedRealmsMessage)
 }
 
+// checkForkArchives returns an error if plan omits fork archives that only the primary has.
+func checkForkArchives(plan api.Promotion) error {
+	var names []string
+	for _, log := range plan.Omitted {
+		if log.Source == "realm "+plan.Realm {
+			names = append(names, log.Name)
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	return api.Errorf(api.CodeFailedPrecondition, "nothing is promoted, because the standby lacks the fork archives %s, which realm %q cannot hand over; "+
+		"back that realm up, and repeat the command without --planned to switch with all other events", strings.Join(names, ", "), plan.Realm)
+}
+
 func describePromotion(promotion api.Promotion) string {
+	// Omitted has the standby's own log, and then fork archives. It is empty, and so unknown, for an earlier promotion.
+	outcome := "no event is lost"
+	if len(promotion.Omitted) != 1 {
+		outcome = "every current history is kept whole"
+	}
 	loss := "its later events are lost, and sites resend theirs"
 	if promotion.IsLossless {
-		loss = "headquarters hands over its later events, so no event is lost"
+		loss = "headquarters hands over its later events, so " + outcome
 	}
 	if promotion.IsLossless && promotion.IsComplete {
-		loss = "no event is lost"
+		loss = outcome
 	} else if promotion.IsComplete {
 		loss += "\n" + bareVersionsAdvice
 	}

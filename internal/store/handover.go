@@ -146,17 +146,38 @@ func (c *handoverCheck) copyPriorityChain(ctx context.Context, mark priority.Mar
 	return mark, nil
 }
 
-// awaitHandover succeeds once the standby has every event and every current output of primary. It fences primary only
-// after a catch-up, so that appends do not pause for the standby's backlog. It sets FinalPosition and Handover of change.
-func (s *Store) awaitHandover(ctx context.Context, primary Primary, change *machine.RoleChange) error {
+// cancelOnLinkLoss returns a context that also ends once primary is not linked.
+func cancelOnLinkLoss(ctx context.Context, primary Primary) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	go func() {
 		for primary.IsPrimaryLinked() && ctx.Err() == nil {
 			_ = notify.Sleep(ctx, handoverPollInterval)
 		}
 		cancel()
 	}()
+	return ctx, cancel
+}
+
+func newCatchUpError(realm string, cause error) error {
+	return fmt.Errorf("the standby has not caught up, so this request has not fenced realm %q: %w", realm, cause)
+}
+
+// fetchHandoverForPlan retries as awaitHandover does. A plan without the result would conceal the fork archives that the standby lacks.
+func fetchHandoverForPlan(ctx context.Context, primary Primary) (handover *machine.Handover, _ error) {
+	ctx, cancel := cancelOnLinkLoss(ctx, primary)
+	defer cancel()
+	err := completeSteps(ctx, func(ctx context.Context) (err error) {
+		handover, err = primary.FetchHandover(ctx)
+		return err
+	})
+	return handover, err
+}
+
+// awaitHandover succeeds once the standby has every event and every current output of primary. It fences primary only
+// after a catch-up, so that appends do not pause for the standby's backlog. It sets FinalPosition and Handover of change.
+func (s *Store) awaitHandover(ctx context.Context, primary Primary, change *machine.RoleChange) error {
+	ctx, cancel := cancelOnLinkLoss(ctx, primary)
+	defer cancel()
 	var fetchedCount int
 	// The time of a transfer depends on the size of the outputs, so handoverTimeout does not interrupt it.
 	fetchOutputs := func(context.Context) (err error) {
@@ -172,7 +193,7 @@ func (s *Store) awaitHandover(ctx context.Context, primary Primary, change *mach
 		err = completeSteps(ctx, primary.AwaitCatchUp, fetchOutputs)
 	}
 	if err != nil {
-		return fmt.Errorf("the standby has not caught up, so this request has not fenced realm %q: %w", change.Realm, err)
+		return newCatchUpError(change.Realm, err)
 	}
 	requestHandover := func(ctx context.Context) (err error) {
 		change.FinalPosition, err = primary.RequestHandover(ctx)

@@ -83,7 +83,10 @@ func (s *Store) Promote(ctx context.Context, request api.PromoteRequest, primary
 	change := machine.RoleChange{Realm: roles.Primary}
 	isPlanned := !request.Force && primary.IsPrimaryLinked()
 	if isPlanned && request.DryRun {
-		change.Handover, _ = primary.FetchHandover(ctx) // Without it the plan lists fewer omitted logs.
+		var err error
+		if change.Handover, err = fetchHandoverForPlan(ctx, primary); err != nil {
+			return api.Promotion{}, newHandoverError(newCatchUpError(change.Realm, err))
+		}
 	}
 	if change.Handover != nil {
 		if err := s.checkPrimaryClock(change.Handover); err != nil {
