@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strconv"
 	"testing"
+	"time"
 
 	v5 "github.com/eclipse/paho.golang/packets"
 	v3 "github.com/eclipse/paho.mqtt.golang/packets"
@@ -83,8 +84,10 @@ func TestPacketIDOfACrashedNodeAcknowledgesNoOtherMessage(t *testing.T) {
 
 func TestSubscriberGetsThePropertiesOfUnexpiredMessages(t *testing.T) {
 	f := startFleet(t, harness.Options{})
-	device, _ := connectV5(t, dial(t, f.address), v5.Connect{CleanStart: true})
+	device, _ := connectV5(t, dial(t, f.address), newPersistentConnect("device", true))
 	device.subscribe("commands")
+	device.send(&v5.Disconnect{})
+	requireClosed(t, device)
 	controller, _ := connectV5(t, dial(t, f.address), v5.Connect{CleanStart: true})
 	sent := &v5.Properties{
 		ResponseTopic: "replies", CorrelationData: []byte{0xff}, ContentType: "text/plain", PayloadFormat: new(byte(1)),
@@ -92,6 +95,10 @@ func TestSubscriberGetsThePropertiesOfUnexpiredMessages(t *testing.T) {
 	}
 	controller.send(&v5.Publish{Topic: "commands", Payload: []byte("expired"), Properties: &v5.Properties{MessageExpiry: new(uint32(0))}})
 	controller.send(&v5.Publish{Topic: "commands", Payload: []byte("21"), Retain: true, Properties: sent})
+	f.waitForEvents("hq/commands", 2)
+	// An interval of 0 ends 1 s after the commit.
+	time.Sleep(2 * time.Second)
+	device, _ = connectV5(t, dial(t, f.address), newPersistentConnect("device", false))
 	received := receiveV5[*v5.Publish](device)
 	require.Equal(t, "21", string(received.Payload))
 	require.InDelta(t, 3600, *received.Properties.MessageExpiry, harness.Timeout.Seconds())

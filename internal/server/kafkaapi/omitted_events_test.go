@@ -12,6 +12,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/knownissue"
 )
 
 // filteringBackend omits each event whose position is not a multiple of 10.
@@ -19,9 +20,14 @@ type filteringBackend struct {
 	*generatedBackend
 	// lastStart is the After of the latest forward read.
 	lastStart atomic.Uint64
+	// deletedEnd is the last position that retention has deleted.
+	deletedEnd atomic.Uint64
 }
 
 func (b *filteringBackend) ReadEvents(ctx context.Context, request api.ReadEventsRequest) (api.EventPage, error) {
+	if !request.Backward && uint64(request.After) < b.deletedEnd.Load() {
+		return api.EventPage{}, api.Errorf(api.CodeEventsDeleted, "the events after %d are deleted", request.After)
+	}
 	page, err := b.generatedBackend.ReadEvents(ctx, request)
 	if !request.Backward {
 		b.lastStart.Store(uint64(request.After))
@@ -63,6 +69,17 @@ func TestOnlyAClientThatHidesMarkersGetsThem(t *testing.T) {
 	require.Equal(t, []int64{19}, offsets)
 	offsets, _ = client.fetchOffsets(0)
 	require.Equal(t, []int64{9, 19}, offsets)
+}
+
+func TestKnownIssueClientWithoutMarkersResumesInADeletedRange(t *testing.T) {
+	backend := &filteringBackend{generatedBackend: newGeneratedBackend(1, 19)}
+	connect := startServer(t, newTestServer(backend, nil))
+	offsets, _ := connect().fetchOffsets(0)
+	require.Equal(t, []int64{9}, offsets)
+	backend.deletedEnd.Store(15)
+	backend.addEvent(0)
+	offsets, _ = connect().fetchOffsets(10)
+	knownissue.ExpectFailure(t, slices.Equal(offsets, []int64{19}), "a new connection of a current client without markers needs the deleted events after its last record")
 }
 
 func TestOffsetBeyondTheEndIsRefused(t *testing.T) {

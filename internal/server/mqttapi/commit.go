@@ -274,11 +274,3 @@ func retryDuringOutage(ctx context.Context, attempt func(context.Context) error)
 		}
 	}
 }
-
-func appendWithRetries(ctx context.Context, store api.Store, appends []api.StreamAppend) (results []api.AppendResult, _ error) {
-	err := retryDuringOutage(ctx, func(ctx context.Context) (err error) {
-		results, err = store.Append(ctx, appends...)
-		return err
-	})
-	return results, err
-}

@@ -48,9 +48,11 @@ type connection struct {
 	isBridge                   bool
 	// silenceTimeout is 0 for a client without a keep-alive.
 	silenceTimeout time.Duration
-	// will and endsSession belong to the reader.
-	will        *packet.Publish
-	endsSession bool
+	// will, endsSession and isWillWithdrawn belong to the reader.
+	will                         *packet.Publish
+	endsSession, isWillWithdrawn bool
+	// awaitedConnectionID is that of the connection at another node for which the CONNECT has waited, or empty.
+	awaitedConnectionID string
 	// openedVersion is that of the record which has opened the session, and nil until then.
 	openedVersion atomic.Pointer[api.Version]
 	// sealedDeadLetterStreamCount belongs to the committer.

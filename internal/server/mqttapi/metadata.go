@@ -87,20 +87,21 @@ func (m *messageMetadata) isPublishedBy(publisher *session) bool {
 	return m.ClientID == publisher.clientID && (m.User == "" || m.User == publisher.user)
 }
 
-// computeRemainingExpiry returns nil for a message that never expires, and 0 seconds for one that has expired.
-func (m *messageMetadata) computeRemainingExpiry(stored *api.Event) (seconds *uint32) {
+// computeRemainingExpiry returns nil for a message that never expires. An interval of 0 lasts
+// for the second after the commit, so that the message reaches the subscribers that are waiting.
+func (m *messageMetadata) computeRemainingExpiry(stored *api.Event, readRealmTime func() time.Time) (seconds *uint32, isExpired bool) {
 	if m.ExpirySeconds == nil {
-		return nil
+		return nil, false
 	}
-	elapsedSeconds := max(0, int64(time.Since(stored.Time)/time.Second))
-	return new(uint32(max(0, int64(*m.ExpirySeconds)-elapsedSeconds)))
+	interval, elapsedSeconds := int64(*m.ExpirySeconds), max(0, int64(readRealmTime().Sub(stored.Time)/time.Second))
+	return new(uint32(max(0, interval-elapsedSeconds))), elapsedSeconds >= max(interval, 1)
 }
 
-// buildProperties returns the properties with which stored is delivered.
+// buildProperties returns the properties with which stored is delivered. MessageExpiry is the whole interval.
 func (m *messageMetadata) buildProperties(stored *api.Event) packet.Properties {
 	fields := [][2]string{{idProperty, stored.ID}, {typeProperty, stored.Type}, {versionProperty, strconv.FormatInt(int64(stored.Version), 10)}}
 	return packet.Properties{
 		User: append(fields, m.UserProperties...), ContentType: m.ContentType, ResponseTopic: m.ResponseTopic, CorrelationData: m.CorrelationData,
-		IsPayloadUTF8: m.IsPayloadUTF8 && utf8.Valid(stored.Data), MessageExpiry: m.computeRemainingExpiry(stored),
+		IsPayloadUTF8: m.IsPayloadUTF8 && utf8.Valid(stored.Data), MessageExpiry: m.ExpirySeconds,
 	}
 }

@@ -55,17 +55,20 @@ type server struct {
 	lifetime context.Context
 	warnings *rate.Limiter
 
+	clockSample clockSample
+
 	mutex sync.Mutex
 	// connections has the latest connection of each session stream.
 	connections map[string]*connection
 	// endedSessions has the session streams whose record may have the will of an ended connection.
-	endedSessions map[string]struct{}
+	// The values are the IDs of those connections that could not commit the withdrawal of their will.
+	endedSessions map[string][]string
 }
 
 // Serve accepts clients until ctx is done, and returns when their connections have ended.
 func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	ctx, cancel := context.WithCancel(ctx)
-	s := &server{Config: config, lifetime: ctx, warnings: rate.NewLimiter(1, 10), connections: map[string]*connection{}, endedSessions: map[string]struct{}{}}
+	s := &server{Config: config, lifetime: ctx, warnings: rate.NewLimiter(1, 10), connections: map[string]*connection{}, endedSessions: map[string][]string{}}
 	var handlers sync.WaitGroup
 	defer handlers.Wait()
 	defer cancel()
@@ -128,6 +131,7 @@ func (s *server) acceptClient(ctx context.Context, c *connection) error {
 		return err
 	}
 	acceptance := c.configure(ctx, &connect, connectTime)
+	c.session.nodeName = status.Node
 	// A node of an earlier version can replace a clean session without a record.
 	if status.FormatVersion >= int(format.V4) {
 		c.session.will = s.newRecordedWill(ctx, status.Node, connect.Will)

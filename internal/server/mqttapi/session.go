@@ -24,6 +24,8 @@ const (
 	sessionEndedType = "MqttSessionEnded"
 )
 
+var errReadOnly = packet.Errorf(packet.QuotaExceeded, "a disk was full when this connection was opened, so it can only subscribe; reconnect to publish")
+
 // pendingMessages has, by packet ID, the checksum of each QoS 2 message that is stored and not yet released.
 type pendingMessages map[uint16]uint32
 
@@ -48,7 +50,9 @@ type sessionRecord struct {
 	// ConnectionID names the connection that has written the record. ConnectTime is when its CONNECT reached its node.
 	ConnectionID string    `json:"connection_id,omitempty"`
 	ConnectTime  time.Time `json:"connect_time,omitzero"`
-	Pending      []byte    `json:"pending,omitempty"`
+	// Node is that of the connection. It is empty in the record of a willCollector, and of an earlier release.
+	Node    string `json:"node,omitempty"`
+	Pending []byte `json:"pending,omitempty"`
 	// Will is set while the connection has one, from format version 4 on.
 	Will *recordedWill `json:"will,omitempty"`
 	deliveryState
@@ -66,12 +70,16 @@ type session struct {
 	isPersistent           bool
 	version                api.Version
 	pending                pendingMessages
-	connectionID           string
+	connectionID, nodeName string
 	connectTime            time.Time
 	// will is that of the last record.
 	will *recordedWill
 	// resumed is what open has found.
 	resumed deliveryState
+	// isRecordOptional is true while open appends a record without which the client can still subscribe.
+	isRecordOptional bool
+	// isReadOnly is true if a full disk has refused that record. The connection then appends nothing, also once there is space.
+	isReadOnly bool
 }
 
 // newSession names the stream by a hash, because a user name and a client ID can together exceed a stream name.
@@ -96,9 +104,14 @@ func (s *session) open(ctx context.Context, connect *packet.Connect, checkTakeov
 		if err == nil {
 			err = checkTakeover(&last)
 		}
+		if errors.Is(err, errRecordOutdated) {
+			continue
+		}
 		if err != nil {
 			return false, err
 		}
+		// No state must be stored or discarded, and no connection at another node must be fenced.
+		s.isRecordOptional = !wantsPersistence && s.will == nil && !isSaved && last.Will == nil && (s.version == api.NoStream || last.Node == s.nodeName)
 		isPresent = isSaved && !connect.CleanStart
 		s.isPersistent = wantsPersistence || isPresent
 		if !isPresent {
@@ -110,7 +123,12 @@ func (s *session) open(ctx context.Context, connect *packet.Connect, checkTakeov
 			last.PacketSequenceLimit += packetIDLease
 		}
 		// The previous connection may have appended a record since the read.
-		if err := s.appendRecord(ctx, nil, s.pending, last.deliveryState, s.will); !errors.Is(err, errTakenOver) {
+		err = s.appendRecord(ctx, nil, s.pending, last.deliveryState, s.will)
+		s.isRecordOptional = false
+		if s.isReadOnly = errors.Is(err, errReadOnly); s.isReadOnly {
+			return false, nil
+		}
+		if !errors.Is(err, errTakenOver) {
 			return isPresent, err
 		}
 	}
@@ -173,7 +191,7 @@ func (s *session) appendMessages(ctx context.Context, messages []api.StreamAppen
 
 func (s *session) appendRecord(ctx context.Context, messages []api.StreamAppend, pending pendingMessages, deliveries deliveryState, will *recordedWill) error {
 	record := sessionRecord{
-		User: s.user, ClientID: s.clientID, ConnectionID: s.connectionID, ConnectTime: s.connectTime, Will: will,
+		User: s.user, ClientID: s.clientID, ConnectionID: s.connectionID, ConnectTime: s.connectTime, Node: s.nodeName, Will: will,
 	}
 	if s.isPersistent {
 		record.Pending, record.deliveryState = encodePending(pending), deliveries
@@ -191,9 +209,19 @@ func (s *session) appendRecord(ctx context.Context, messages []api.StreamAppend,
 
 // appendFenced is the only append of a connection. It returns errTakenOver, and stores nothing, if another connection has appended a record.
 func (s *session) appendFenced(ctx context.Context, messages []api.StreamAppend, records ...api.NewEvent) error {
+	if s.isReadOnly {
+		return errReadOnly
+	}
 	// A restore needs empty nodes, so no connection holds a version across one.
 	part := api.StreamAppend{Stream: s.stream, ExpectedVersion: s.version, ExpectedHistory: api.CurrentHistory, Events: records}
-	results, err := appendWithRetries(ctx, s.store, append(messages, part))
+	var results []api.AppendResult
+	err := retryDuringOutage(ctx, func(ctx context.Context) (err error) {
+		results, err = s.store.Append(ctx, append(messages, part)...)
+		if s.isRecordOptional && api.CodeOf(err) == api.CodeDiskFull {
+			return errReadOnly
+		}
+		return err
+	})
 	if api.CodeOf(err) == api.CodeWrongExpectedVersion {
 		return errTakenOver
 	}

@@ -152,7 +152,8 @@ func (c *connection) appendDelivery(ctx context.Context, packets []byte, deliver
 		}
 	}
 	// The message may have expired during the wait.
-	if publish.Properties.MessageExpiry = metadata.computeRemainingExpiry(stored); publish.Properties.MessageExpiry != nil && *publish.Properties.MessageExpiry == 0 {
+	var isExpired bool
+	if publish.Properties.MessageExpiry, isExpired = metadata.computeRemainingExpiry(stored, c.server.readRealmTime); isExpired {
 		window.Release(int64(publish.QoS))
 		return packets, nil
 	}

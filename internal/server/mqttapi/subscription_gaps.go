@@ -33,10 +33,14 @@ func (c *connection) recordSkip(ctx context.Context, delivered *subscription, sk
 	skipped.User, skipped.ClientID, skipped.Filter = c.session.user, c.session.clientID, delivered.filter
 	c.server.logWarning("an MQTT subscription skips events", "client_id", skipped.ClientID, "filter", skipped.Filter,
 		"first_position", skipped.First, "last_position", skipped.Last, "reason", skipped.Reason)
-	_, err := appendWithRetries(c.server.grantSessionStreams(ctx), c.server.Backend, []api.StreamAppend{{
+	part := api.StreamAppend{
 		Stream: c.server.Realm + "/" + skippedName, ExpectedVersion: api.AnyVersion,
 		Events: []api.NewEvent{{ID: api.NewID(), Type: skippedEventType, Data: encodeJSON(skipped)}},
-	}})
+	}
+	err := retryDuringOutage(c.server.grantSessionStreams(ctx), func(ctx context.Context) error {
+		_, err := c.server.Backend.Append(ctx, part)
+		return err
+	})
 	if isContentRefusal(err) {
 		// An operator has sealed the stream.
 		return nil

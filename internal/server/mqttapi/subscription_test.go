@@ -80,7 +80,15 @@ func TestNoLocalComparesTheUser(t *testing.T) {
 }
 
 func TestMessageExpiryCountsFromTheCommit(t *testing.T) {
-	metadata := messageMetadata{ExpirySeconds: new(uint32(7200))}
-	require.InDelta(t, 3600, *metadata.computeRemainingExpiry(&api.Event{Time: time.Now().Add(-time.Hour)}), 600)
-	require.Zero(t, *metadata.computeRemainingExpiry(&api.Event{Time: time.Now().Add(-3 * time.Hour)}))
+	commitTime := time.Now().Add(-24 * time.Hour)
+	for _, test := range []struct {
+		interval, remaining uint32
+		elapsed             time.Duration
+		isExpired           bool
+	}{{7200, 3600, time.Hour, false}, {7200, 0, 2 * time.Hour, true}, {7200, 0, 3 * time.Hour, true}, {0, 0, 999 * time.Millisecond, false}, {0, 0, time.Second, true}} {
+		metadata := messageMetadata{ExpirySeconds: &test.interval}
+		remaining, isExpired := metadata.computeRemainingExpiry(&api.Event{Time: commitTime}, func() time.Time { return commitTime.Add(test.elapsed) })
+		require.Equal(t, test.remaining, *remaining, test)
+		require.Equal(t, test.isExpired, isExpired, test)
+	}
 }

@@ -3,6 +3,7 @@ package mqttapi
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"sync"
 	"time"
 
@@ -15,13 +16,16 @@ import (
 const (
 	// takeoverDelay is how long a replaced connection may read what its client had sent before it reconnected.
 	takeoverDelay = 250 * time.Millisecond
+	// remoteTakeoverDelay is how long a replaced connection at another node may read and commit that.
+	remoteTakeoverDelay = 2 * takeoverDelay
 	// maxPromptDelay is how long a CONNECT may wait at a node and still count as the client's latest, whatever the clocks of the nodes say.
 	maxPromptDelay = time.Second
 )
 
 var (
-	errTakenOver = packet.Errorf(packet.SessionTakenOver, "another connection has the same user and client identifier")
-	errAbandoned = packet.Errorf(packet.ServerUnavailable, "the CONNECT has waited until the client closed its connection or opened another")
+	errTakenOver      = packet.Errorf(packet.SessionTakenOver, "another connection has the same user and client identifier")
+	errAbandoned      = packet.Errorf(packet.ServerUnavailable, "the CONNECT has waited until the client closed its connection or opened another")
+	errRecordOutdated = errors.New("the last record of the session must be read again")
 )
 
 // measureConnectTime returns when the last bytes reached the kernel, which is long before their read if the node was paused.
@@ -43,10 +47,28 @@ func (c *connection) isAbandoned() bool {
 // a client that gives up later opens its next connection later too, and that replaces this one.
 func (c *connection) checkTakeover(last *sessionRecord) error {
 	connectTime := c.session.connectTime
-	if c.isAbandoned() || time.Since(connectTime) > maxPromptDelay && last.ConnectTime.After(connectTime) && last.ConnectTime.Before(time.Now()) {
+	hasWaited := c.awaitedConnectionID != ""
+	switch {
+	case c.isAbandoned():
 		return errAbandoned
+	case hasWaited && last.ConnectionID == c.awaitedConnectionID:
+		return nil
+	case (hasWaited || time.Since(connectTime) > maxPromptDelay) && last.ConnectTime.After(connectTime) && last.ConnectTime.Before(time.Now()):
+		return errAbandoned
+	case !hasWaited && last.ConnectionID != "" && last.Node != "" && last.Node != c.session.nodeName:
+		c.awaitedConnectionID = last.ConnectionID
+		c.waitForRemotePredecessor()
+		return errRecordOutdated
 	}
 	return nil
+}
+
+// waitForRemotePredecessor lets the previous connection store its last QoS 0 messages, which the client does not resend.
+// Any input ends the wait: a client that does not await its CONNACK may open its next connection at once, which must not overtake this one.
+func (c *connection) waitForRemotePredecessor() {
+	c.setReadTimeout(remoteTakeoverDelay)
+	_, _ = c.input.Peek(1)
+	c.setReadTimeout(0)
 }
 
 // registerConnection ends this node's earlier connection with the session of c, and waits until that has stored what it had received.
@@ -67,7 +89,11 @@ func (s *server) registerConnection(c *connection) (unregister func()) {
 			delete(s.connections, c.session.stream)
 		}
 		if c.session.will != nil {
-			s.endedSessions[c.session.stream] = struct{}{}
+			withdrawnIDs := s.endedSessions[c.session.stream]
+			if c.isWillWithdrawn {
+				withdrawnIDs = append(withdrawnIDs, c.session.connectionID)
+			}
+			s.endedSessions[c.session.stream] = withdrawnIDs
 		}
 		close(c.ended)
 	}

@@ -3,7 +3,6 @@ package mqttapi
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"slices"
 	"time"
@@ -56,7 +55,8 @@ func (c *connection) withdrawWill() {
 	if c.session.will == nil || c.will != nil && c.userContext.Err() == nil {
 		return
 	}
-	// After a failure the will counts as orphaned.
+	// After a failure the willCollector completes the withdrawal.
+	c.isWillWithdrawn = true
 	_ = c.session.commit(c.server.grantSessionStreams(c.server.lifetime), nil, c.session.pending, c.buildDeliveryState(c.subscriptions.listStates()), nil)
 }
 
@@ -101,17 +101,19 @@ func (w *willCollector) collect(ctx context.Context) error {
 		liveNodes = []string{}
 	}
 	if w.scannedNodes == nil || isLeader && !slices.Equal(liveNodes, w.scannedNodes) {
-		for page, err := range api.ReadLatestPages(ctx, w.Backend, api.ReadLatestRequest{StreamPrefix: w.Realm + "/" + sessionNamePrefix}) {
-			if err = cmp.Or(err, w.storeWills(ctx, page.Events, isOrphaned)); err != nil {
-				return err
-			}
+		if err := w.scanSessions(ctx, status.Clock.Time, isOrphaned); err != nil {
+			return err
 		}
 	}
 	w.scannedNodes = liveNodes
-	for stream := w.takeEndedSession(); stream != ""; stream = w.takeEndedSession() {
-		page, err := w.Backend.ReadStream(ctx, api.ReadStreamRequest{Stream: stream, Backward: true, Limit: 1})
-		if err = cmp.Or(err, w.storeWills(ctx, page.Events, isOrphaned)); err != nil && api.CodeOf(err) != api.CodeNotFound {
-			w.addEndedSession(stream)
+	for stream, withdrawnIDs := w.takeEndedSession(); stream != ""; stream, withdrawnIDs = w.takeEndedSession() {
+		records, err := w.readLastRecord(ctx, stream)
+		orphans, _ := decodeWills(records, isOrphaned)
+		for _, orphan := range orphans {
+			orphan.isDiscarded = slices.Contains(withdrawnIDs, orphan.record.ConnectionID)
+		}
+		if err = cmp.Or(err, w.storeWills(ctx, orphans)); err != nil {
+			w.addEndedSession(stream, withdrawnIDs)
 			return err
 		}
 	}
@@ -135,26 +137,23 @@ func (w *willCollector) listLiveNodes(status *api.Status) []string {
 	return names
 }
 
-func (w *willCollector) storeWills(ctx context.Context, lastRecords []api.Event, isOrphaned func(stream string, will *recordedWill) bool) error {
+func (w *willCollector) storeWills(ctx context.Context, orphans []*sessionWill) error {
 	var stores errgroup.Group
 	stores.SetLimit(maxConcurrentWills)
-	for index := range lastRecords {
-		stored := &lastRecords[index]
-		var record sessionRecord
-		if json.Unmarshal(stored.Data, &record) == nil && record.Will != nil && isOrphaned(stored.Stream, record.Will) {
-			stores.Go(func() error { return w.storeWill(ctx, stored, &record) })
-		}
+	for _, orphan := range orphans {
+		stores.Go(func() error { return w.storeWill(ctx, orphan) })
 	}
 	return stores.Wait()
 }
 
-// storeWill appends the will of record, which is the data of stored, unless another connection has opened the session since.
-func (w *willCollector) storeWill(ctx context.Context, stored *api.Event, record *sessionRecord) error {
-	will := record.Will
+// storeWill removes the will from the record, and appends it unless it is discarded. It does nothing if another connection has opened the session since.
+func (w *willCollector) storeWill(ctx context.Context, orphan *sessionWill) error {
+	stored, record, will := &orphan.stored, &orphan.record, orphan.record.Will
+	isDiscarded := orphan.isDiscarded || w.isWillWithdrawn(stored.Stream, record.ConnectionID)
 	successor := newSession(w.Backend, w.Realm, record.User, record.ClientID, record.ConnectTime)
 	successor.stream, successor.version, successor.isPersistent = stored.Stream, stored.Version, stored.Type == sessionSavedType
 	var messages []api.StreamAppend
-	if realm, name := api.SplitStream(will.Stream); realm == w.Realm && validateName(realm, name) == nil {
+	if realm, name := api.SplitStream(will.Stream); !isDiscarded && realm == w.Realm && validateName(realm, name) == nil {
 		principal := *auth.PrincipalFrom(ctx)
 		principal.Grants = append(slices.Clip(principal.Grants), auth.Grant{Role: auth.RoleAppend, Prefix: will.Stream})
 		ctx = auth.WithPrincipal(ctx, &principal)
@@ -174,22 +173,28 @@ func (w *willCollector) storeWill(ctx context.Context, stored *api.Event, record
 }
 
 // addEndedSession notes that the record of stream may have the will of a connection of this node that has ended.
-func (s *server) addEndedSession(stream string) {
+func (s *server) addEndedSession(stream string, withdrawnIDs []string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.endedSessions[stream] = struct{}{}
+	s.endedSessions[stream] = append(s.endedSessions[stream], withdrawnIDs...)
+}
+
+func (s *server) isWillWithdrawn(stream, connectionID string) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Contains(s.endedSessions[stream], connectionID)
 }
 
 // takeEndedSession returns "" if there is none.
-func (s *server) takeEndedSession() (stream string) {
+func (s *server) takeEndedSession() (stream string, withdrawnIDs []string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for stream := range s.endedSessions {
+	for stream, withdrawnIDs := range s.endedSessions {
 		// The next connection is still opening the session, and may fail.
 		if successor := s.connections[stream]; successor == nil || successor.openedVersion.Load() != nil {
 			delete(s.endedSessions, stream)
-			return stream
+			return stream, withdrawnIDs
 		}
 	}
-	return ""
+	return "", nil
 }
