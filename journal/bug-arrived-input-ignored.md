@@ -6,7 +6,7 @@
 
 **Cause.** A remote input was not evaluated while its want was open, so only the owner's answer ended the wait.
 
-**Fix.** An input whose request is 5 s old, or whose owner is unresponsive, is evaluated every 2 s.
+**Fix.** An input whose request has not been delivered within 5 s, or whose owner is unresponsive, is evaluated every 2 s.
 
 **Test.** `TestSiteBuildsFromAnInputThatArrivesBeforeTheAnswerToItsRequest`.
 

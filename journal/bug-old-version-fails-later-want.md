@@ -6,7 +6,7 @@
 
 **Cause.** Later wants got attempts of their own only if a source or an input could have changed.
 
-**Fix.** Another version counts too.
+**Fix.** Another version counts too, also for the failure of an input, which a further seed showed.
 
 **Test.** `TestWantAfterAJobChangeIsNotFailedByARunOfTheEarlierVersion`.
 

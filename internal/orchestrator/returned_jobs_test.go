@@ -121,3 +121,20 @@ func TestWantAfterAJobChangeIsNotFailedByARunOfTheEarlierVersion(t *testing.T) {
 		site.awaitWant(laterID, api.WantSatisfied)
 	})
 }
+
+func TestWantAfterAJobChangeIsNotFailedByAnInputRunOfTheEarlierVersion(t *testing.T) {
+	runInVirtualTime(t, func(_ *testing.T, site *testRealm) {
+		job := newJob("rollup")
+		job.MaxAttempts = 1
+		site.startWorker("w", 1)
+		site.applyJobs(job, newJob("report", "rollup"))
+		site.setBehavior(failRun)
+		earlierID := site.createWant("site/report")
+		site.setJobDuration(time.Second)
+		job.Command = []string{"true", "corrected"}
+		site.applyJobs(job)
+		laterID := site.createWant("site/report")
+		site.awaitWant(earlierID, api.WantFailed)
+		site.awaitWant(laterID, api.WantSatisfied)
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
 
@@ -28,6 +29,8 @@ type vertex struct {
 	// cycle is a cycle across realms that cycleInput, which is among missing, closes.
 	cycle      []string
 	cycleInput string
+	// polledMirrorPosition is that of its owner's mirror at the last poll of a requested input.
+	polledMirrorPosition api.Position
 	// job is nil if none matches. isRecursiveInput is true if the vertex counts toward model.MaxRecursiveInputs.
 	job              *model.Job
 	isRecursiveInput bool

@@ -63,8 +63,15 @@ func (s *wantScheduler) readFailureHistory(failure model.InputFailure) (history 
 		return history, err
 	}
 	history.isRepaired, err = reader.IsBuiltSince(name, runID, failure.Position)
-	if err != nil || history.isRepaired || model.RunRealm(runID) != s.state.Realm || len(s.state.SourcePositions) == 0 && !s.state.HasRemoteInputs {
+	if err != nil || history.isRepaired || model.RunRealm(runID) != s.state.Realm {
 		return history, err
+	}
+	if len(s.state.SourcePositions) == 0 && !s.state.HasRemoteInputs {
+		// Only a change of its job can make the failed run too old for a want.
+		run, err := reader.ReadScheduledRun(s.state.Realm, runID)
+		if job, _ := s.state.ActiveJobs().FindJob(name); err != nil || job == nil || job.MatchesVersion(run.Job.CodeVersion) {
+			return history, err
+		}
 	}
 	stream := model.KindRun.Stream(s.state.Realm, runID)
 	event, _, err := reader.ReadEvent(stream, api.StreamEnd)

@@ -142,7 +142,7 @@ func (s *wantScheduler) resolveInput(input *vertex) error {
 		// The instance can arrive long before the answer, and no event of this realm says so.
 		pollInterval := max(inputPollInterval, time.Duration(len(s.vertices))*inputPollDelayPerVertex)
 		s.timers.putUnlessLater(input.name, s.environment.RealmTime.Add(pollInterval))
-		if !s.isUnresponsive(partition.Realm(input.name)) && !s.hasConfirmationTimedOut(wants[0].CreatedAt) {
+		if !s.isAnswerDelayed(input, wants[0]) {
 			return s.requestRemoteInput(input, wants)
 		}
 	}

@@ -45,6 +45,10 @@ func (s *wantScheduler) classifyUse(want *model.Want, status *model.Status) (ins
 		return useAfterPoll, covered, err
 	case covered.meets(required) || !mayBeStale:
 	case !isRebuild && status.DirectStaleness < model.StaleDue && (!required.needsCurrent || status.DirectStaleness < model.StaleLate):
+		// Later wants wait behind one with useAfterInputs, and must not wait for the undelivered input.
+		if isAwaited, err := s.awaitsUndeliveredInput(want, status); isAwaited || err != nil {
+			return useAfterPoll, covered, err
+		}
 		return useAfterInputs, covered, nil
 	case s.canRebuildFor(want):
 		return useAfterRun, covered, nil
@@ -153,9 +157,6 @@ func (s *wantScheduler) awaitStaleInputs(v *vertex, target *model.Target, status
 		return err
 	}
 	oldest := wants[slices.IndexFunc(wants, func(want *model.Want) bool { return want.Position == v.required.position })]
-	if isAwaited, err := s.awaitsUndeliveredInput(oldest, status); isAwaited || err != nil {
-		return err
-	}
 	_, err = s.satisfyWant(v, oldest, status, covered)
 	return err
 }

@@ -39,6 +39,19 @@ func (s *schedulerCore) isUnresponsive(realm string) bool {
 	return hasBacklog && s.environment.Monotonic-sample.sampledAt > model.MaxContactGap || s.topology.IsCutOff(realm, s.environment.RealmTime)
 }
 
+// isAnswerDelayed reports whether the owner of input has not received want within confirmationTimeout, or is unresponsive
+// and has sent nothing since the last call. Otherwise its answer arrives with the instance, so that a poll would only cost reads.
+func (s *wantScheduler) isAnswerDelayed(input *vertex, want *model.Want) bool {
+	owner := partition.Realm(input.name)
+	link, hasBacklog := s.topology.BackloggedLinks[owner]
+	isSilent := input.polledMirrorPosition == s.topology.Statuses[owner].Position
+	input.polledMirrorPosition = s.topology.Statuses[owner].Position
+	if hasBacklog && link.ConfirmedPosition < want.Position {
+		return s.isUnresponsive(owner) || s.hasConfirmationTimedOut(want.CreatedAt)
+	}
+	return isSilent && s.isUnresponsive(owner)
+}
+
 // deliveryTracker implements model.Facts.IsUndelivered and model.Facts.HasLaggingMirror, and detects when one of their results is outdated.
 type deliveryTracker struct {
 	core             *schedulerCore
