@@ -42,6 +42,8 @@ type sourceScan struct {
 	lastEventPosition api.Position
 	// pendingSince is the position of the State at which the read of the next page went to the background, or 0.
 	pendingSince api.Position
+	// wasPending is true if the last page was read in the background, as deleted events of the own log are.
+	wasPending bool
 	// isComplete is true once a bounded scan has read all its events.
 	isComplete bool
 	// restores has the own realm's restores after position, from the search for cursor until the first page is accepted.

@@ -57,7 +57,7 @@ type staleSearch struct {
 	// startPosition and topologyPosition are those of the State and the topology at the start of the current pass.
 	startPosition, topologyPosition api.Position
 	// isResumption is true if only the result of a read has started the current pass. It then
-	// starts no other merged read, whose result would start the next pass, and so on without end.
+	// starts no other background read, whose result would start the next pass, and so on without end.
 	isResumption bool
 	// hasUnreadPage is true if the current pass has left a part of the merged order to the next.
 	hasUnreadPage bool
@@ -134,7 +134,7 @@ func (s *staleSearcher) readSourceEvents() {
 		if s.state.SourcePositions[scan.prefix] == 0 {
 			continue // Its last job has been deleted.
 		}
-		if search.isResumption && scan.isMerged && scan.pendingSince == 0 {
+		if search.isResumption && (scan.isMerged || scan.wasPending) && scan.pendingSince == 0 {
 			s.visitSources(scan, func(job *model.Job, _ *jobspec.Source) { s.limitSearchedPosition(job, scan.position) })
 			continue
 		}
@@ -160,7 +160,7 @@ func (s *staleSearcher) readSourceEvents() {
 			return
 		default:
 			s.acceptSourcePage(scan, page)
-			scan.pendingSince = 0
+			scan.pendingSince, scan.wasPending = 0, scan.pendingSince > 0
 			eventCount += len(page.Events) + readCost
 		}
 	}

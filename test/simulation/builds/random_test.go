@@ -36,6 +36,11 @@ func TestRunReadsNoInstanceThatAResolvedForkHasRemoved(t *testing.T) {
 	}
 }
 
+// In this seed, a restored site has two sources whose scans start within its deleted events. The result of each started the other again.
+func TestSearchOfTwoDeletedSourcesBecomesIdle(t *testing.T) {
+	runFleet(t, 8001982, (*fleet).runRandomPipeline)
+}
+
 func TestOneSeedGivesOneTrace(t *testing.T) {
 	simulation.RunSeeds(t, 20, func(t *testing.T, seed uint64) {
 		first, second := runFleet(t, seed, (*fleet).runRandomPipeline), runFleet(t, seed, (*fleet).runRandomPipeline)
