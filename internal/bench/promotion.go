@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -285,11 +286,14 @@ func (p *promotion) measureTakeover(endsBefore map[string]api.Position) (plan ap
 		})
 	}
 	measureStep("the command has ended", &p.result.CommandSeconds, func() error {
-		// The command fails if it begins as a planned switch, before the standby has noticed the fault.
-		return fleet.Poll(p.ctx, func() (err error) {
-			plan, err = p.standby.local.Promote(p.ctx)
-			return err
+		var commandErr error
+		pollErr := fleet.Poll(p.ctx, func() error {
+			if plan, commandErr = p.standby.local.Promote(p.ctx); isRetriedPromotionError(p.options.Cause, commandErr) {
+				return commandErr
+			}
+			return nil
 		})
+		return cmp.Or(pollErr, commandErr)
 	})
 	measureStep("appends work", &p.result.AppendSeconds, func() error {
 		return fleet.Poll(p.ctx, func() error {
@@ -309,6 +313,15 @@ func (p *promotion) measureTakeover(endsBefore map[string]api.Position) (plan ap
 	})
 	err := steps.Wait()
 	return plan, err
+}
+
+// isRetriedPromotionError reports whether err is that of a command which began as a planned switch,
+// before the standby had noticed the fault that cause names. CausePlanned has no fault.
+func isRetriedPromotionError(cause string, err error) bool {
+	if err == nil || cause == CausePlanned {
+		return false
+	}
+	return strings.Contains(err.Error(), "nothing is promoted, and --force would accept") || strings.Contains(err.Error(), "a planned switch needs a working link")
 }
 
 // waitForLaterEvents returns once the promoted standby has an event of each site that neither endsBefore nor a handover can have covered.

@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"errors"
+	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -21,9 +22,23 @@ func waitForLinkFormat(local *harness.Fleet, nodeName, remoteRealm string, expec
 	})
 }
 
+// runForEachRelease runs test in parallel with the binary and the highest format version of each supported release.
+func runForEachRelease(t *testing.T, test func(t *testing.T, release string, releaseFormat format.Version)) {
+	for version := format.V2; version <= harness.ReleaseFormat; version++ {
+		t.Run(fmt.Sprintf("format%d", version), func(t *testing.T) {
+			t.Parallel()
+			test(t, harness.FindReleaseBinary(t, version), version)
+		})
+	}
+}
+
 func TestRealmRaisesItsFormatOnlyAfterTheLastNodeOfTheReleaseIsUpgraded(t *testing.T) {
 	t.Parallel()
-	release, current := harness.ReleaseBinary(t), harness.BuildBinary(t)
+	runForEachRelease(t, checkFormatRaise)
+}
+
+func checkFormatRaise(t *testing.T, release string, releaseFormat format.Version) {
+	current := harness.BuildBinary(t)
 	local := restoreFleet{Fleet: harness.Start(t, harness.Options{Shape: harness.Shape{Sites: 1, Nodes: 1, HQNodes: 3}, Executable: release}), t: t}
 	local.ReplaceBinary(current, "site-01-1", "hq-1", "hq-2")
 	local.WaitForFormat("site-01", format.Newest)
@@ -37,8 +52,8 @@ func TestRealmRaisesItsFormatOnlyAfterTheLastNodeOfTheReleaseIsUpgraded(t *testi
 	local.ReplaceBinary(release, "hq-2")
 	local.WaitForReady(local.ListNodeNames("hq")...)
 	require.Equal(t, formatEventLines(local.replay("hq-1", "hq"))[:100], formatEventLines(local.replay("hq-2", "hq"))[:100])
-	require.EqualValues(t, harness.ReleaseFormat, local.FetchStatus("hq-1").FormatVersion)
-	waitForLinkFormat(local.Fleet, "site-01-1", "hq", harness.ReleaseFormat)
+	require.EqualValues(t, releaseFormat, local.FetchStatus("hq-1").FormatVersion)
+	waitForLinkFormat(local.Fleet, "site-01-1", "hq", releaseFormat)
 	require.Contains(t, local.requireSuccess("hq", "status"), "format version 4 waits for an upgrade or an answer of hq-2, hq-3")
 
 	local.ReplaceBinary(current, "hq-2", "hq-3")
@@ -59,11 +74,15 @@ func TestRealmRaisesItsFormatOnlyAfterTheLastNodeOfTheReleaseIsUpgraded(t *testi
 
 func TestRealmWithTheNewestFormatRefusesANodeOfTheRelease(t *testing.T) {
 	t.Parallel()
-	release, backupPath := harness.ReleaseBinary(t), filepath.Join(t.TempDir(), "hq.backup")
+	runForEachRelease(t, checkReleaseRefusal)
+}
+
+func checkReleaseRefusal(t *testing.T, release string, releaseFormat format.Version) {
+	backupPath := filepath.Join(t.TempDir(), "hq.backup")
 	local := restoreFleet{Fleet: harness.Start(t, harness.Options{Shape: harness.Shape{HQNodes: 3}, SpareNodes: 1}), t: t}
 	require.EqualValues(t, format.Newest, local.FetchStatus("hq-1").FormatVersion)
 
-	const refusal = "one end requires format version 4, but the other supports at most version 3"
+	refusal := fmt.Sprintf("one end requires format version 4, but the other supports at most version %d", releaseFormat)
 	local.ReplaceBinary(release, "hq-4")
 	harness.WaitUntil(t, func(context.Context) error {
 		if !strings.Contains(local.Node("hq-4").ReadLogExcerpt(100), refusal) {
@@ -81,5 +100,5 @@ func TestRealmWithTheNewestFormatRefusesANodeOfTheRelease(t *testing.T) {
 	local.Node("hq-3").SetExecutable(release)
 	local.replaceAllDisks("hq")
 	result := harness.RunCommand(t, "restore", "--endpoint", local.Node("hq-1").GRPCAddress, "--no-discovery", backupPath, "--yes")
-	require.Contains(t, result.Stderr, "the backup has format version 4, but a member supports at most version 3")
+	require.Contains(t, result.Stderr, fmt.Sprintf("the backup has format version 4, but a member supports at most version %d", releaseFormat))
 }

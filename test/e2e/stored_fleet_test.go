@@ -34,12 +34,16 @@ type storedFleetRecord struct {
 
 func TestFleetThatTheReleaseStoresOpensInPlace(t *testing.T) {
 	t.Parallel()
-	release, directory := harness.ReleaseBinary(t), harness.CreateFleetDirectory(t)
+	runForEachRelease(t, checkOpeningInPlace)
+}
+
+func checkOpeningInPlace(t *testing.T, release string, releaseFormat format.Version) {
+	directory := harness.CreateFleetDirectory(t)
 	// Other fleets could take the saved ports while the second start waited for its binary or a slot.
 	harness.BuildBinary(t)
 	harness.AcquireFleetSlot(t)
 	require.True(t, t.Run("store", func(t *testing.T) { storeFleet(t, release, directory) }))
-	if *newFixturePath != "" {
+	if *newFixturePath != "" && releaseFormat == harness.ReleaseFormat {
 		writeFleetFixture(t, directory, *newFixturePath)
 	}
 	requireStoredFleetOpens(t, directory)

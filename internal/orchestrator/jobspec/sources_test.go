@@ -60,13 +60,13 @@ func TestTimeFieldSelectsThePartitionInTheZoneOfTheSchedule(t *testing.T) {
 		"schedule": {"cron": "@hourly", "time_zone": "Europe/Amsterdam", "partition": "rollup/%Y%m%d%H", "offset": "-1h"}`)
 	require.NoError(t, err)
 	for _, value := range []string{`"2025-06-02T07:30:00.5Z"`, `"2025-06-02 09:30:00"`, `"2025-06-02T08:30:00+0100"`, "1748849400", "1748849400000", "1748849400000000000"} {
-		eventTime, isValid := readFirstTime(spec, []byte(`{"at": `+value+"}"))
+		eventTime, isValid := readUnambiguousTime(t, spec, []byte(`{"at": `+value+"}"))
 		require.True(t, isValid, value)
 		names := listEventPaths(spec, "site/sensor/1", eventTime)
 		require.Equal(t, []string{"rollup/2025060209"}, names, value)
 	}
 	for _, data := range []string{"", "[]", `{"at": null}`, `{"at": "06/02/2025"}`} {
-		_, isValid := readFirstTime(spec, []byte(data))
+		_, isValid := readUnambiguousTime(t, spec, []byte(data))
 		require.False(t, isValid, data)
 	}
 	since := spec.Sources[0].NewFilter("site", map[string]string{"hour": "2025060209"}).Since
@@ -140,7 +140,7 @@ func TestEventBetweenTwoTicksSelectsThePartitionOfItsPeriod(t *testing.T) {
 		spec, err := compileJSON(t, `"sources": [{"stream_prefix": "sensor/", "time_field": "at"}], "schedule": {`+schedule+`}`)
 		require.NoError(t, err)
 		for _, value := range []string{`"2025-06-02t09:07:00z"`, `"1748855220"`, `"1748855220000.5"`} {
-			eventTime, isValid := readFirstTime(spec, []byte(`{"at": `+value+"}"))
+			eventTime, isValid := readUnambiguousTime(t, spec, []byte(`{"at": `+value+"}"))
 			require.True(t, isValid, value)
 			names := listEventPaths(spec, "site/sensor/1", eventTime)
 			require.Equal(t, expected, names, schedule)

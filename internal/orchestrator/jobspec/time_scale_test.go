@@ -177,13 +177,13 @@ func TestOrdinarySpellingsOfATimeAreRead(t *testing.T) {
 	readTime := func(value any) (time.Time, bool) {
 		data, err := json.Marshal(map[string]any{"at": value})
 		require.NoError(t, err)
-		return readFirstTime(spec, data)
+		return readUnambiguousTime(t, spec, data)
 	}
 	expected := parseInstant(t, "2026-12-01T08:30:00Z")
 	for _, value := range []any{
 		"2026-12-01T08:30:00Z", "2026-12-01t14:00:00.25+05:30", "2026-12-01 09:30:00", "2026-12-01T09:30:00,5+0100", "2026-12-01T09:30+01:00",
 		"2026-12-01 09:30", "2026-12-01 9:30", "2026/12/01 09:30:00", "2026-12-01 10:30:00+02", "2026-12-01 08:30:00 UTC", "20261201T083000Z",
-		"20261201093000", 202612010930, "2026-12-01 03:30:00 -0500 EST", "2026-12-01T09:30:00+01:00[Europe/Paris]", " 2026-12-01_09-30-00 ",
+		"20261201093000", "2026-12-01 03:30:00 -0500 EST", "2026-12-01T09:30:00+01:00[Europe/Paris]", " 2026-12-01_09-30-00 ",
 		"Tue, 01 Dec 2026 08:30:00 GMT", "Tue, 01 Dec 2026 09:30:00 +0100",
 		expected.Unix(), expected.UnixMilli(), expected.UnixNano(), "1796113800", "1796113800000.5", json.Number("1.7961138e9"),
 	} {
@@ -191,6 +191,9 @@ func TestOrdinarySpellingsOfATimeAreRead(t *testing.T) {
 		require.True(t, isValid, value)
 		require.Equal(t, expected, actual.UTC(), value)
 	}
+	instants, _ := spec.Sources[0].ListEventTimes([]byte(`{"at": 202612010930}`))
+	require.Len(t, instants, 2, "202612010930 is a minute, and also a Unix time in milliseconds")
+	require.Equal(t, []int64{expected.Unix(), 202612010}, []int64{instants[0].Unix(), instants[1].Unix()})
 	for _, value := range []any{
 		nil, true, "", "01/12/2026 09:30", "2026-12-01 09:30 EST", "2026-12-01 09:30 PM", "2026-13-01", "09:30", 46357.4, 0, -1796113800, []int{1},
 	} {
@@ -246,11 +249,12 @@ func newZonedScope(t *testing.T, spec *Spec, hour string) InputScope {
 	}}
 }
 
-// readFirstTime returns the most likely time of an event.
-func readFirstTime(spec *Spec, data []byte) (_ time.Time, isValid bool) {
+// readUnambiguousTime returns the time of an event, and requires that data has no second reading.
+func readUnambiguousTime(t *testing.T, spec *Spec, data []byte) (_ time.Time, isValid bool) {
 	instants, _ := spec.Sources[0].ListEventTimes(data)
 	if len(instants) == 0 {
 		return time.Time{}, false
 	}
+	require.Len(t, instants, 1, "%s", data)
 	return instants[0], true
 }

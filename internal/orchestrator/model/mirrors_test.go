@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/knownissue"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
 
@@ -42,4 +43,9 @@ func TestLaggingMirrorIsReadAfterARestoreThatMovedCommitTimesBack(t *testing.T) 
 func TestLaggingMirrorIsReadAfterARestoreToBeforeAnother(t *testing.T) {
 	require.Error(t, readLaggingMirror(2, false), "a mirror that is being filled looks the same")
 	require.NoError(t, readLaggingMirror(2, true))
+}
+
+func TestKnownIssueIncompleteMirrorIsReadAfterARestoreToBeforeAnother(t *testing.T) {
+	knownissue.ExpectFailure(t, readLaggingMirror(2, false) == nil,
+		"the restored history looks like an earlier one until the mirror has been complete once, or the origin has an invalidation again")
 }

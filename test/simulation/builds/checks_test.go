@@ -2,7 +2,9 @@ package builds
 
 import (
 	"context"
+	"crypto/sha256"
 	"flag"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -350,11 +352,20 @@ func (r *realm) checkPartition(name partitionName) {
 	}
 	lower := r.newCurrentOracle()
 	instance := lower.facts.findInstance(name)
-	if instance == nil || output.RunID != instance.id || output.URI == "" && string(output.Data) != instance.output {
+	if instance == nil || output.RunID != instance.id || !r.isOutputOf(instance, output) {
 		r.reportViolation("output_instance", "%s returns the output of run %s for %s, whose instance is %v", r.name, output.RunID, name, instance)
 	} else if verdict := lower.computeRunState(instance); verdict.state == stateInvalid || verdict.state == stateStale && output.Outdated == "" {
 		r.reportViolation("output_"+verdict.state.String(), "%s returns the output of %s, and does not say that it is %s", r.name, instance, verdict)
 	}
+}
+
+// isOutputOf reports whether actual has the data of instance, or else the digest and URI of its chunked output.
+func (r *realm) isOutputOf(instance *run, actual api.OutputContent) bool {
+	if instance.partition.realm() != headquarters || !r.isActive(featureLargeOutputs) {
+		return actual.URI == "" && string(actual.Data) == instance.output
+	}
+	digest := fmt.Sprintf("%x", sha256.Sum256([]byte(instance.output)))
+	return len(actual.Data) == 0 && actual.SHA256 == digest && actual.URI == formatChunkedURI(digest)
 }
 
 // checkPartitionState compares one answer of GetPartition or ListPartitions with the oracle.

@@ -50,9 +50,13 @@ func (f *fleet) runWithFinalCut() {
 // describeOutput makes the outputs of headquarters chunked with featureLargeOutputs.
 func (r *realm) describeOutput(output *api.Output) *api.Output {
 	if r.isHeadquarters() && r.isActive(featureLargeOutputs) {
-		output.URI = api.ChunkTree{Root: strings.Repeat("0", 64)}.FormatURI(output.SHA256)
+		output.URI = formatChunkedURI(output.SHA256)
 	}
 	return output
+}
+
+func formatChunkedURI(digest string) string {
+	return api.ChunkTree{Root: strings.Repeat("0", 64)}.FormatURI(digest)
 }
 
 func (r *realm) lacksOutput(input model.Input) bool {
