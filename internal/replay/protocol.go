@@ -156,6 +156,17 @@ func (g Grants) AllowsAll(prefix string) bool {
 	return g == nil || slices.ContainsFunc(g, func(granted string) bool { return strings.HasPrefix(prefix, granted) })
 }
 
+// CheckpointPagesSuffix follows the realm in the name of the stream whose events contain those of the realm's other streams.
+const CheckpointPagesSuffix = "/$checkpoint/pages"
+
+// FindRequiredPrefix returns the prefix that a grant must cover for the events of stream to be read.
+func FindRequiredPrefix(stream string) string {
+	if realm, isPages := strings.CutSuffix(stream, CheckpointPagesSuffix); isPages && !strings.Contains(realm, "/") {
+		return realm + "/"
+	}
+	return stream
+}
+
 // AllowsAny reports whether a stream that starts with prefix is granted.
 func (g Grants) AllowsAny(prefix string) bool {
 	return g.AllowsAll(prefix) || slices.ContainsFunc(g, func(granted string) bool { return strings.HasPrefix(granted, prefix) })

@@ -2,6 +2,7 @@ package access
 
 import (
 	"context"
+	"slices"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/auth"
@@ -14,5 +15,16 @@ func (b backend) ReadLatest(ctx context.Context, request api.ReadLatestRequest) 
 	if request.Grants = principal.ListPrefixes(auth.RoleRead, scope); len(request.Grants) == 0 {
 		return api.LatestPage{}, principal.Require(auth.RoleRead, scope)
 	}
-	return b.inner.ReadLatest(ctx, request)
+	isUnreadable := func(event api.Event) bool { return !canReadEvent(principal, "", &event) }
+	for {
+		page, err := b.inner.ReadLatest(ctx, request)
+		if err != nil || !slices.ContainsFunc(page.Events, isUnreadable) {
+			return page, err
+		}
+		// An empty page would have no stream to continue after.
+		request.After = page.Events[len(page.Events)-1].Stream
+		if page.Events = slices.DeleteFunc(slices.Clone(page.Events), isUnreadable); len(page.Events) > 0 || page.End {
+			return page, nil
+		}
+	}
 }

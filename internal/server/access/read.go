@@ -7,11 +7,12 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/auth"
+	"github.com/kolvana/realmlog/internal/replay"
 	"github.com/kolvana/realmlog/internal/server/service"
 )
 
 func (b backend) ReadStream(ctx context.Context, request api.ReadStreamRequest) (api.StreamPage, error) {
-	return callUnlessDenied(ctx, b.inner.ReadStream, request, requireGrant(ctx, auth.RoleRead, request.Stream))
+	return callUnlessDenied(ctx, b.inner.ReadStream, request, requireGrant(ctx, auth.RoleRead, replay.FindRequiredPrefix(request.Stream)))
 }
 
 // ReadEvents omits the events that the principal cannot read, unless the filter is strict. Cursors are the same for every principal.

@@ -25,3 +25,48 @@ func TestReplayOfAnArchiveFollowsTheGrantsOfTheArchive(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []api.Event{{Stream: "site/stock"}}, page.Events)
 }
+
+// systemBackend has one event in each of systemStreams.
+type systemBackend struct{ service.Backend }
+
+var systemStreams = []string{"site/$checkpoint", "site/$checkpoint/pages", "site/$enrollment"}
+
+func listSystemEvents(after string) (events []api.Event) {
+	for _, stream := range systemStreams {
+		if stream > after {
+			events = append(events, api.Event{Stream: stream})
+		}
+	}
+	return events
+}
+
+func (systemBackend) ReadStream(context.Context, api.ReadStreamRequest) (api.StreamPage, error) {
+	return api.StreamPage{}, nil
+}
+
+func (systemBackend) ReadEvents(context.Context, api.ReadEventsRequest) (api.EventPage, error) {
+	return api.EventPage{Events: listSystemEvents("")}, nil
+}
+
+func (systemBackend) ReadLatest(_ context.Context, request api.ReadLatestRequest) (api.LatestPage, error) {
+	events := listSystemEvents(request.After)
+	return api.LatestPage{Events: events[:1], End: len(events) == 1}, nil
+}
+
+func TestCheckpointPagesNeedAGrantForTheWholeRealm(t *testing.T) {
+	for prefix, isGranted := range map[string]bool{"site/$": false, "site/": true} {
+		ctx := auth.WithPrincipal(t.Context(), &auth.Principal{Name: "auditor", Grants: []auth.Grant{{Role: auth.RoleRead, Prefix: prefix}}})
+		backend, expected := access.NewBackend(systemBackend{}), listSystemEvents("")
+		if !isGranted {
+			expected = []api.Event{expected[0], expected[2]}
+		}
+		_, err := backend.ReadStream(ctx, api.ReadStreamRequest{Stream: systemStreams[1]})
+		require.Equal(t, isGranted, err == nil)
+		page, err := backend.ReadEvents(ctx, api.ReadEventsRequest{Realm: "site"})
+		require.NoError(t, err)
+		require.Equal(t, expected, page.Events)
+		latest, err := backend.ReadLatest(ctx, api.ReadLatestRequest{StreamPrefix: "site/", After: systemStreams[0]})
+		require.NoError(t, err)
+		require.Equal(t, expected[1:2], latest.Events)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/auth"
 	"github.com/kolvana/realmlog/internal/consumergroup"
+	"github.com/kolvana/realmlog/internal/replay"
 )
 
 // readStrictPage ends the page before the first matching event that principal cannot read, and refuses a request that starts there.
@@ -40,7 +41,7 @@ func (b backend) readStrictPage(ctx context.Context, principal *auth.Principal, 
 func canReadEvent(principal *auth.Principal, replayedRealm string, event *api.Event) bool {
 	// The events in the archive of a fork have the name of their origin, and its grants that of the archive.
 	if realm, name := api.SplitStream(event.Stream); replayedRealm != "" && realm != replayedRealm {
-		return principal.Allows(auth.RoleRead, replayedRealm+"/"+name)
+		return principal.Allows(auth.RoleRead, replay.FindRequiredPrefix(replayedRealm+"/"+name))
 	}
-	return principal.Allows(auth.RoleRead, event.Stream)
+	return principal.Allows(auth.RoleRead, replay.FindRequiredPrefix(event.Stream))
 }

@@ -14,13 +14,14 @@ import (
 	"github.com/kolvana/realmlog/internal/log/checkpoint"
 	"github.com/kolvana/realmlog/internal/log/eventlog"
 	"github.com/kolvana/realmlog/internal/log/indexedlog"
+	"github.com/kolvana/realmlog/internal/replay"
 	"github.com/kolvana/realmlog/internal/retention"
 )
 
 const (
 	// REALM/$checkpoint has the root of each checkpoint, after its pages.
 	checkpointStreamSuffix = "/$checkpoint"
-	pageStreamSuffix       = "/$checkpoint/pages"
+	pageStreamSuffix       = replay.CheckpointPagesSuffix
 	spillFileName          = "checkpoint.tmp"
 	// keptConsumerEvents covers the last snapshot of a consumer group, and the cursor of a named consumer.
 	keptConsumerEvents = 32

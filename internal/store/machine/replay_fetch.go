@@ -126,7 +126,7 @@ func (r *groupReader) readGroup(request replay.FetchRequest, buffer []byte) (rep
 			r.blockCount += readBlockCount
 		}
 		maxEvents = min(selectionEvents, 1+(maxSelectionBlocks-r.blockCount)*len(events)/readBlockCount)
-		events = slices.DeleteFunc(events, func(event api.Event) bool { return !request.Grants.AllowsAll(event.Stream) })
+		events = slices.DeleteFunc(events, func(event api.Event) bool { return !request.Grants.AllowsAll(replay.FindRequiredPrefix(event.Stream)) })
 		buffer, err = replay.AppendSelection(buffer, events)
 		if err != nil {
 			return replay.Group{}, err
