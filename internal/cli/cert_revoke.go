@@ -105,7 +105,7 @@ func (r *revokeFlags) revokeCertificates(command *cobra.Command) error {
 			return err
 		}
 	}
-	if !isSent || sendErr != nil {
+	if !isSent || sendErr != nil || edit != nil && edit.lastIssueTime.After(revocation.Time) {
 		fmt.Fprintf(command.ErrOrStderr(), "Copy %s to a node of headquarters, which passes it on; or repeat this command with its --endpoint.\n", r.locateRevocations())
 	}
 	if node, isIssuer := certs.FindIssuerNode(r.request.Name); isIssuer && r.request.Serial == "" {
@@ -120,10 +120,14 @@ func (r *revokeFlags) revokeCertificates(command *cobra.Command) error {
 func (r *revokeFlags) sendRevocation(command *cobra.Command, edit *revocationListEdit) (revocation api.Revocation, err error) {
 	err = withClient(command, "", func(ctx context.Context, connection *client.Client) (err error) {
 		// The revocation may cover the credentials of this connection.
+		var fetchErr error
 		if edit != nil {
-			edit.fetchOtherRealm(ctx, connection)
+			fetchErr = edit.fetchContext(ctx, connection)
 		}
 		if revocation, err = connection.RevokeCertificates(ctx, r.request); err == nil {
+			if fetchErr != nil {
+				fmt.Fprintf(command.ErrOrStderr(), "Warning: %s lacks the revocations that this node has signed; repeat this command: %v\n", r.locateRevocations(), fetchErr)
+			}
 			r.reportUnknownNode(command, connection)
 			reportDelayedSites(command, connection)
 		}

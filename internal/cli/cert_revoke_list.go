@@ -23,6 +23,8 @@ type revocationListEdit struct {
 	realms []string
 	// lastIssueTime is zero unless the revocation covers only the certificates that were issued until then.
 	lastIssueTime time.Time
+	// inherited has the revocations of headquarters if the target is one of its nodes. A client ignores those that a revoked node has signed.
+	inherited []api.Revocation
 }
 
 func newRevocationListEdit(issuer *certs.Issuer, issued []certs.Record, request api.RevokeRequest) (_ *revocationListEdit, err error) {
@@ -46,14 +48,25 @@ func (e *revocationListEdit) setDataCentres(pair []string) {
 	}
 }
 
-// fetchOtherRealm finds the names of a pair of data centres that differ from the usual ones.
-func (e *revocationListEdit) fetchOtherRealm(ctx context.Context, connection *client.Client) {
+// fetchContext finds the names of a pair of data centres that differ from the usual ones, and sets inherited.
+func (e *revocationListEdit) fetchContext(ctx context.Context, connection *client.Client) error {
 	ctx, cancel := context.WithTimeout(ctx, fleetRequestTimeout)
 	defer cancel()
 	// After an error the revocation fails too.
-	if status, _ := connection.ReadStatus(ctx, api.StatusRequest{Limit: 1, Health: api.HealthOmitted}); status.Failover != nil && status.Failover.OtherRealm != "" {
+	status, _ := connection.ReadStatus(ctx, api.StatusRequest{Limit: 1, Health: api.HealthOmitted})
+	if status.Failover != nil && status.Failover.OtherRealm != "" {
 		e.setDataCentres([]string{status.Realm, status.Failover.OtherRealm})
 	}
+	isSigner := func(record certs.Record) bool { return record.Kind == certs.KindNode && record.Realm == status.Realm }
+	for request, hasMore := (api.PageRequest{}), slices.ContainsFunc(e.selectRecords(), isSigner); hasMore; {
+		page, err := connection.ListRevocations(ctx, request)
+		if err != nil {
+			return err
+		}
+		e.inherited = append(e.inherited, page.Revocations...)
+		request.After, hasMore = page.Next, page.Next != ""
+	}
+	return nil
 }
 
 // selectRecords returns the selected certificates that the CA has issued. It accepts a nil receiver.
@@ -80,7 +93,8 @@ func (e *revocationListEdit) mayBeEnrolled() bool {
 func (e *revocationListEdit) apply(published api.Revocation) (revoked []certs.Record, _ api.Revocation, _ error) {
 	result := cmp.Or(published, api.Revocation{Realm: e.target.Realm, Name: e.target.Name, Serial: e.target.Serial})
 	if _, isIssuer := certs.FindIssuerNode(result.Name); isIssuer && result.Serial == "" {
-		e.lastIssueTime = cmp.Or(published.Time, e.lastIssueTime)
+		// Headquarters may lack the list with the latest revocation of the node.
+		e.lastIssueTime = slices.MaxFunc([]time.Time{published.Time, e.lastIssueTime}, time.Time.Compare)
 	}
 	// The clock of headquarters, which has issued the certificates of enrolled machines, may be ahead.
 	lastIssueTime := cmp.Or(e.lastIssueTime, slices.MaxFunc([]time.Time{time.Now(), published.Time}, time.Time.Compare))
@@ -100,5 +114,16 @@ func (e *revocationListEdit) apply(published api.Revocation) (revoked []certs.Re
 			names = append(names, path.Join(realm, result.Name))
 		}
 	}
-	return revoked, result, e.issuer.RevokeUntil(lastIssueTime, records, names...)
+	lastIssueTimes := map[string]time.Time{}
+	for _, revocation := range e.inherited {
+		if revocation.Serial == "" {
+			lastIssueTimes[path.Join(revocation.Realm, revocation.Name)] = revocation.Time
+		} else if record, err := certs.NewSerialRecord(certs.Subject{Realm: revocation.Realm, Name: revocation.Name}, revocation.Serial); err == nil {
+			records = append(records, record)
+		}
+	}
+	for _, name := range names {
+		lastIssueTimes[name] = slices.MaxFunc([]time.Time{lastIssueTime, lastIssueTimes[name]}, time.Time.Compare)
+	}
+	return revoked, result, e.issuer.RevokeEachUntil(records, lastIssueTimes)
 }

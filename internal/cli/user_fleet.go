@@ -69,6 +69,7 @@ func removeFleetUser(command *cobra.Command, name string) error {
 			return err
 		}
 		reportDelayedSites(command, connection)
+		fmt.Fprintf(command.ErrOrStderr(), "Note: a user %q in a realm's own users file is another user, and stays valid; `realmlog user remove --file` removes it.\n", name)
 		return printResult(command, map[string]string{"removed": name}, func(output io.Writer) { fmt.Fprintf(output, "removed user %s from the fleet\n", name) })
 	})
 }

@@ -96,7 +96,7 @@ func (d *Directory) RevokeCertificates(ctx context.Context, request api.RevokeRe
 	return describeRevocation(published), nil
 }
 
-// limitIssuerRevocation ends the revocation of issuer-NODE at that of NODE, if there is one.
+// limitIssuerRevocation ends the revocation of issuer-NODE at the latest of NODE, here or in the CA's list, if there is one.
 // The later intermediates belong to a replacement with the same name.
 func (d *Directory) limitIssuerRevocation(entry, previous *pb.Entry) {
 	revocation := entry.GetRevocation()
@@ -105,8 +105,15 @@ func (d *Directory) limitIssuerRevocation(entry, previous *pb.Entry) {
 		return
 	}
 	key := formatKey(&pb.Entry{Value: &pb.Entry_Revocation{Revocation: &pb.Revocation{Realm: revocation.Realm, Name: node}}})
+	var revokedAt int64
 	if revoked := d.findRecord(key); revoked != nil {
-		entry.Version = max(revoked.entry.Version, previous.GetVersion()+1)
+		revokedAt = revoked.entry.Version
+	}
+	if listed := d.config.Credentials.FindRevocationTime(revocation.Realm, node); !listed.IsZero() {
+		revokedAt = max(revokedAt, listed.UnixNano())
+	}
+	if revokedAt != 0 {
+		entry.Version = max(revokedAt, previous.GetVersion()+1)
 	}
 }
 

@@ -25,6 +25,8 @@ type Credentials interface {
 	Sign(message []byte) (signature []byte, chain [][]byte, err error)
 	CheckSigner(realm string, chain []*x509.Certificate) error
 	SetFleetRules(rules auth.FleetRules)
+	// FindRevocationTime also covers the revocation list of the CA.
+	FindRevocationTime(realm, name string) time.Time
 	Changed() <-chan struct{}
 	// NodeSecurity returns nil without TLS. Records are then neither signed nor verified.
 	NodeSecurity() transport.Security

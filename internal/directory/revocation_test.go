@@ -126,3 +126,21 @@ func TestSiteConfirmsAChangeOnlyOnceItHasSavedIt(t *testing.T) {
 		}
 	})
 }
+
+func TestIssuerRevocationFollowsTheLatestRevocationOfItsNodeInTheListOfTheCA(t *testing.T) {
+	for _, hasEarlierRevocation := range []bool{false, true} {
+		runFleetTest(t, func(f *testFleet) {
+			hq := f.addNode("hq", "hq-1")
+			if hasEarlierRevocation {
+				f.revokeName(hq, "hq", "hq-2")
+			}
+			stolen := f.enrollNode("hq-2", "a")
+			require.NoError(f, f.issuer.Revoke(nil, "hq/hq-2"))
+			require.NoError(f, hq.authority.Reload())
+			replacement := f.enrollNode("hq-2", "b")
+			f.revokeName(hq, "hq", "issuer-hq-2")
+			require.ErrorContains(f, hq.authority.CheckSigner("site-1", stolen), "is revoked")
+			require.NoError(f, hq.authority.CheckSigner("site-1", replacement))
+		})
+	}
+}

@@ -87,6 +87,15 @@ func (i *Issuer) FindRevocationTime(subject Subject) (time.Time, error) {
 
 // RevokeUntil is Revoke for the certificates of names that were issued up to lastIssueTime.
 func (i *Issuer) RevokeUntil(lastIssueTime time.Time, records []Record, names ...string) error {
+	lastIssueTimes := map[string]time.Time{}
+	for _, name := range names {
+		lastIssueTimes[name] = lastIssueTime
+	}
+	return i.RevokeEachUntil(records, lastIssueTimes)
+}
+
+// RevokeEachUntil is RevokeUntil with one time for each name.
+func (i *Issuer) RevokeEachUntil(records []Record, lastIssueTimes map[string]time.Time) error {
 	// Without the lock, one of two concurrent calls would overwrite the other's entries.
 	lock, err := lockFile(i.revocationsPath() + ".lock")
 	if err != nil {
@@ -97,7 +106,7 @@ func (i *Issuer) RevokeUntil(lastIssueTime time.Time, records []Record, names ..
 	for _, record := range records {
 		serials = append(serials, record.serialNumber)
 	}
-	for _, name := range names {
+	for name, lastIssueTime := range lastIssueTimes {
 		serials = append(serials, formatNameRevocation(name, lastIssueTime))
 	}
 	return i.addRevocations(serials...)
