@@ -102,6 +102,7 @@ type headquarters struct {
 	// histories are those of log.
 	histories    []api.HistoryID
 	lossPosition api.Position
+	lossTime     time.Time
 }
 
 func newHeadquarters(t *testing.T) *headquarters {
@@ -122,6 +123,7 @@ func newHeadquarters(t *testing.T) *headquarters {
 			},
 			ListHistories:    func() ([]api.HistoryID, error) { return h.histories, nil },
 			FindLossPosition: func() (api.Position, error) { return h.lossPosition, nil },
+			ReadCommitTime:   func(api.Position) (time.Time, error) { return h.lossTime, nil },
 			IsMirrored:       func(realm string) bool { return h.mirrored[realm] },
 			Revoke:           func(_ context.Context, realm, name string) error { return h.revoke(realm + "/" + name) },
 		}

@@ -1,6 +1,7 @@
 package enrollment
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -49,7 +50,11 @@ func (s *site) finishFormation() {
 // awaitOnlyEnrolledNodes follows the cancellation of the invitations.
 func (s *site) awaitOnlyEnrolledNodes() {
 	count := uint32(s.countNodes(func(candidate machine) bool { return !s.isReplaced(candidate.Name) }))
-	if count > 0 && (s.InitialNodeCount == nil || *s.InitialNodeCount > count) {
+	switch {
+	case count == 0:
+	case s.InitialNodeCount == nil:
+		s.NodeCountLimit = &count
+	case *s.InitialNodeCount > count:
 		s.InitialNodeCount = &count
 		s.finishFormation()
 	}
@@ -110,6 +115,7 @@ func (s *Service) describeSite(ctx context.Context, subject certs.Subject, keyHa
 		if described.Admission = record.describeAdmission(requester, peers, isMirrored); omitsReplaced {
 			described.Admission.Generation = record.Generation
 		}
+		described.Admission.InitialNodeCount = cmp.Or(record.InitialNodeCount, record.NodeCountLimit)
 		return nil, nil
 	})
 	if err != nil {

@@ -86,6 +86,7 @@ func TestNodeMovesOnlyWithAnInvitationThatReplacesIt(t *testing.T) {
 	moved, err := h.join(0, request)
 	require.NoError(t, err)
 	require.Equal(t, "site-1-node-2", moved.Admission.Name)
+	require.Equal(t, "10.0.1.1:7401", moved.Site.GetNodeAddresses()["site-1-node-1"])
 	response, err := h.renew(0, peer.Chain, &enrollmentpb.RenewRequest{Site: &enrollmentpb.SiteRequest{}})
 	require.NoError(t, err)
 	require.Equal(t, map[string]string{"site-1-node-2": "10.0.2.2:7401"}, response.Site.NodeAddresses)
@@ -123,4 +124,16 @@ func TestFirstNodeOfARestoreKeepsItsPartAfterALostAnswerOrDisk(t *testing.T) {
 	wiped := h.enroll(token, "10.0.1.2").Admission
 	require.Empty(t, wiped.Peers)
 	require.ElementsMatch(t, []string{"site-1-node-1", "site-1-node-2"}, wiped.Replaces)
+}
+
+func TestCancellationDoesNotMakeARunningSiteAwaitNodes(t *testing.T) {
+	h := newHeadquarters(t)
+	// As in a record of format version 3, no node has started this realm by its invitation.
+	token := h.invite(api.InviteRequest{Realm: "site-1", Nodes: 2, Peers: []string{"10.0.1.9:7401"}})
+	first := h.enroll(token, "10.0.1.1")
+	h.enroll(token, "10.0.1.2")
+	_, err := h.nodes[0].CancelInvitations(t.Context(), api.CancelInvitationsRequest{Realm: "site-1"})
+	require.NoError(t, err)
+	require.Nil(t, h.enroll(h.invite(api.InviteRequest{Realm: "site-1", Nodes: 1}), "10.0.1.3").Admission.InitialNodeCount)
+	require.EqualValues(t, 2, h.fetchAdmission(first, &enrollmentpb.SiteRequest{}, nil).GetInitialNodeCount(), "a node only lowers its count")
 }

@@ -27,6 +27,7 @@ func (h *headquarters) loseEvents(commit func()) {
 	h.settingsMutex.Lock()
 	defer h.settingsMutex.Unlock()
 	h.log.lastEvents, h.histories, h.lossPosition = keptEvents, append(h.histories, h.histories[len(h.histories)-1]+1<<40), position
+	h.lossTime = time.Now()
 }
 
 func TestInvitationStaysCanceledOrUsedInANewHistory(t *testing.T) {
@@ -166,4 +167,40 @@ func TestRestoredHeadquartersSendsSettingsAndTheMachineReportsTheMissingIssuer(t
 	h.delegate(restored)
 	renewUntilSettled(t, machine)
 	require.Empty(t, machine.ListProblems())
+}
+
+func TestMachineWhoseRecordIsLostRenewsAfterItsLostIssuerIsRevoked(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, h *headquarters) {
+		token := h.invite(api.InviteRequest{Realm: "site-1", Nodes: 1})
+		var chain []byte
+		h.loseEvents(func() {
+			enrolled, err := h.join(1, newJoinRequest(t, token, "10.0.1.1"))
+			require.NoError(t, err)
+			chain = enrolled.Chain
+			time.Sleep(time.Second)
+		})
+		time.Sleep(time.Second)
+		require.NoError(t, h.revoke("hq/hq-2"))
+		time.Sleep(time.Second)
+		h.delegate(h.nodes...)
+		report := &enrollmentpb.Report{HasJoined: true, Address: "10.0.1.1:7401"}
+		for step, report := range []*enrollmentpb.Report{nil, report, nil} {
+			response, err := h.renew(0, chain, &enrollmentpb.RenewRequest{AcceptsIssuerError: true, Report: report})
+			require.NoError(t, err)
+			require.EqualValues(t, h.histories[1], response.History)
+			require.Equal(t, step >= 1, len(h.listMachineNames()) == 1)
+			require.Equal(t, step == 2, response.Chain != nil, "only a listed machine is renewed")
+		}
+
+		// The log has every machine of an intermediate that follows the restore.
+		stolen, err := certs.ReadIntermediate(filepath.Join(h.directory, "hq-2", "issuer.pem"))
+		require.NoError(t, err)
+		require.NoError(t, h.revoke("hq/hq-2"))
+		key, _ := generateKey(t)
+		leaf := certs.Leaf{Subject: certs.Subject{Realm: "site-1", Kind: certs.KindNode, Name: "site-1-node-9"}, Hosts: []string{"10.0.1.1"}, IssueTime: time.Now()}
+		forged, err := stolen.Sign(leaf, key.Public(), time.Now().Add(day))
+		require.NoError(t, err)
+		request := &enrollmentpb.RenewRequest{AcceptsIssuerError: true, Report: report}
+		requireError(t, api.CodeUnavailable, "only for a recorded machine")(h.renew(0, certs.EncodeCertificates(forged...), request))
+	})
 }

@@ -78,7 +78,13 @@ func (s *Service) join(ctx context.Context, request *enrollmentpb.JoinRequest) (
 		if err != nil {
 			return nil, err
 		}
-		response = &enrollmentpb.Response{}
+		// A node that moves may have the former address of another.
+		response = &enrollmentpb.Response{Site: &enrollmentpb.Site{NodeAddresses: map[string]string{}}}
+		for _, other := range record.Machines {
+			if other.Role == api.MachineNode && !other.IsGone {
+				response.Site.NodeAddresses[other.Name] = other.Address
+			}
+		}
 		if response.Admission, err = s.describeAdmission(record, used, admitted); err != nil {
 			return nil, err
 		}

@@ -26,21 +26,30 @@ func (s *Service) renew(ctx context.Context, chain []*x509.Certificate, request 
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	keyHash := computeHash(path[0].RawSubjectPublicKeyInfo)
+	var issuerErr error
 	if s.isOfRevokedNode(path[1]) {
 		err := s.updateSite(ctx, leaf.Realm, func(record *site) ([]api.StreamAppend, error) {
 			_, err := record.findByKey(leaf.Name, keyHash)
 			return nil, err
 		})
-		if err != nil {
-			return nil, api.Errorf(api.CodeUnavailable, "the certificate is from a revoked node of headquarters, so it is renewed only for a recorded machine: %v", err)
+		const format = "the certificate is from a revoked node of headquarters, so it is renewed only for a recorded machine: %v"
+		switch {
+		case api.CodeOf(err) == api.CodeNotFound && request.AcceptsIssuerError && s.mayHaveLostRecords(path[1]):
+			// The machine learns of the new history and reports, which restores its record for the next request.
+			issuerErr = api.Errorf(api.CodeFailedPrecondition, format, err)
+		case err != nil:
+			return nil, api.Errorf(api.CodeUnavailable, format, err)
 		}
 	}
 	response := &enrollmentpb.Response{}
-	if err := s.renewCertificates(path, leaf, request, response); request.AcceptsIssuerError && api.CodeOf(err) == api.CodeFailedPrecondition {
+	if issuerErr == nil {
+		issuerErr = s.renewCertificates(path, leaf, request, response)
+	}
+	if request.AcceptsIssuerError && api.CodeOf(issuerErr) == api.CodeFailedPrecondition {
 		// The machine still needs the settings.
-		response.IssuerError = api.AsError(err, api.CodeInternal).Message
-	} else if err != nil {
-		return nil, err
+		response.IssuerError = api.AsError(issuerErr, api.CodeInternal).Message
+	} else if issuerErr != nil {
+		return nil, issuerErr
 	}
 	if histories, _ := s.config.ListHistories(); len(histories) > 0 {
 		response.History = uint64(histories[len(histories)-1])
@@ -62,6 +71,17 @@ func (s *Service) renew(ctx context.Context, chain []*x509.Certificate, request 
 }
 
 const reportTimeout = 5 * time.Second
+
+// mayHaveLostRecords reports whether intermediate precedes the latest restore or unplanned promotion.
+// A missing record is then no evidence that a certificate of it is forged.
+func (s *Service) mayHaveLostRecords(intermediate *x509.Certificate) bool {
+	position, err := s.config.FindLossPosition()
+	if err != nil || position == 0 {
+		return false
+	}
+	historyStart, err := s.config.ReadCommitTime(position + 1)
+	return err == nil && certs.ParseIssueTime(intermediate).Before(historyStart)
+}
 
 // renewCertificates sets the chains of response that are due.
 func (s *Service) renewCertificates(path []*x509.Certificate, leaf certs.Leaf, request *enrollmentpb.RenewRequest, response *enrollmentpb.Response) error {

@@ -104,6 +104,8 @@ type Config struct {
 	ListHistories func() ([]api.HistoryID, error)
 	// FindLossPosition returns the position after which the latest restore or unplanned promotion may have lost events, or 0.
 	FindLossPosition func() (api.Position, error)
+	// ReadCommitTime returns the time of the event at a position of the local realm's log.
+	ReadCommitTime func(api.Position) (time.Time, error)
 	// LoadRevocations returns once Authority enforces the revocations in the log, which a restored node has nowhere else.
 	LoadRevocations func(context.Context) error
 	// Revoke revokes the certificates of a replaced machine throughout the fleet.

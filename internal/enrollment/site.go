@@ -21,6 +21,9 @@ type site struct {
 	Generation  uint32 `json:"generation,omitempty"`
 	// InitialNodeCount is as in enrollmentpb.Admission. It is replaced, never modified.
 	InitialNodeCount *uint32 `json:"initial_node_count,omitempty"`
+	// NodeCountLimit is the result of a cancellation while InitialNodeCount is nil, as after a restore has lost it.
+	// It only lowers the count that a node already has, because the realm may have been running for long.
+	NodeCountLimit *uint32 `json:"node_count_limit,omitempty"`
 }
 
 type invitation struct {
@@ -161,7 +164,7 @@ func (s *site) admit(used *invitation, joining applicant, nameSuffix string) (*m
 	}
 	if joining.Role == api.MachineNode {
 		if added.AwaitsRestore, used.Restore = used.Restore, false; added.AwaitsRestore {
-			s.Initializer, s.Generation, s.InitialNodeCount = "", 0, nil
+			s.Initializer, s.Generation, s.InitialNodeCount, s.NodeCountLimit = "", 0, nil, nil
 			s.awaitInvitedNodes(used)
 		}
 		s.displaceNodes(&added)

@@ -59,22 +59,52 @@ func (s *State) recordMove(name, host string) {
 	moved[name], s.MovedHosts = host, moved
 }
 
+// resolveAddressConflicts takes the hosts of the other members from site if two members have one address,
+// as after nodes have exchanged theirs. It returns an error while one of the two has yet to enroll at its new host.
+func (s *State) resolveAddressConflicts(site *enrollmentpb.Site) error {
+	if checkDistinctAddresses(s.applyMoves(s.Members)) == nil {
+		return nil
+	}
+	for _, member := range s.applyMoves(s.Members) {
+		if host := extractHost(site.GetNodeAddresses()[member.Name]); host != "" && member.Name != s.Name && host != extractHost(member.GRPCAddress) {
+			s.recordMove(member.Name, host)
+		}
+	}
+	return checkDistinctAddresses(s.applyMoves(s.Members))
+}
+
+func checkDistinctAddresses(members []api.Member) error {
+	for index, member := range members {
+		for _, earlier := range members[:index] {
+			if sharesAddress(earlier, member) {
+				return api.Errorf(api.CodeUnavailable, "members %s and %s both have host %s; move one of them with `realmlog site invite --replace`", earlier.Name, member.Name, extractHost(member.GRPCAddress))
+			}
+		}
+	}
+	return nil
+}
+
+// listUnknownPeers returns the addresses in site that ListEndpoints lacks. Headquarters does not know the nodes that were deployed by hand.
+func (s *State) listUnknownPeers(site *enrollmentpb.Site) []string {
+	endpoints := s.ListEndpoints()
+	return slices.DeleteFunc(slices.Clone(site.GetAdmission().GetPeers()), func(peer string) bool { return slices.Contains(endpoints, peer) })
+}
+
 // applySite takes what headquarters knows of the site. It reports whether a running node or worker must restart to reach the realm.
-func (s *State) applySite(site *enrollmentpb.Site, isWaiting, isIsolated bool, unreachable []api.Member) (needsRestart bool) {
+// The parameter hasRealmMoved is the result of Machine.hasRealmMoved.
+func (s *State) applySite(site *enrollmentpb.Site, isWaiting, hasRealmMoved bool, unreachable []api.Member) (needsRestart bool) {
 	admission, current := proto.CloneOf(s.Admission), site.GetAdmission()
 	if current != nil && current.InitialNodeCount != nil && *current.InitialNodeCount < admission.GetInitialNodeCount() {
 		admission.InitialNodeCount = current.InitialNodeCount
 	}
 	s.Admission = admission
-	// Headquarters does not know the nodes that were deployed by hand.
-	endpoints := s.ListEndpoints()
-	added := slices.DeleteFunc(slices.Clone(current.GetPeers()), func(peer string) bool { return slices.Contains(endpoints, peer) })
+	endpoints, added := s.ListEndpoints(), s.listUnknownPeers(site)
 	switch {
 	case isWaiting && (current.GetInitializes() || current.GetGeneration() > 0):
 		admission.Peers, admission.Initializes, admission.Generation = current.Peers, current.Initializes, current.Generation
 	case isWaiting:
 		admission.Peers = append(admission.Peers, added...)
-	case s.Role == api.MachineWorker && isIsolated && len(added) > 0:
+	case hasRealmMoved && len(added) > 0:
 		admission.Peers, s.Members, needsRestart = slices.Concat(added, endpoints), nil, true
 	}
 	for _, member := range unreachable {

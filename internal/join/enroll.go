@@ -98,6 +98,9 @@ func (m *Machine) Enroll(ctx context.Context, tokenText string, options Options)
 		answer, err = caller.Call(ctx, func(local net.IP) (*enrollmentpb.Request, error) {
 			return &enrollmentpb.Request{Kind: &enrollmentpb.Request_Join{Join: request}}, addAddresses(request, &state, options, local)
 		})
+		if err == nil && isMoving {
+			err = state.resolveAddressConflicts(answer.Site)
+		}
 		return err
 	})
 	if err != nil {

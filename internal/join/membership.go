@@ -8,6 +8,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -16,6 +18,7 @@ import (
 	"github.com/kolvana/realmlog/client"
 	"github.com/kolvana/realmlog/internal/auth/login"
 	"github.com/kolvana/realmlog/internal/base/notify"
+	"github.com/kolvana/realmlog/internal/enrollment/enrollmentpb"
 )
 
 // A realm grows one node at a time. The first node bootstraps a realm of one, and each further one adds itself as a
@@ -26,6 +29,8 @@ const (
 	membersInterval = 10 * time.Second
 	// attemptTimeout limits one round of calls to the realm.
 	attemptTimeout = 30 * time.Second
+	// probeTimeout limits the status requests that precede the restart of a worker.
+	probeTimeout = 10 * time.Second
 )
 
 // maintainMembership adds the node to its realm, and then keeps the saved members current until ctx is done.
@@ -69,6 +74,34 @@ func (m *Machine) callRealm(ctx context.Context, endpoints []string, use func(co
 		notify.Signal(m.renewalDue)
 	}
 	return errors.Join(failures...)
+}
+
+// hasRealmMoved reports whether the realm serves only at addresses in site that this worker lacks. An unknown address alone
+// is no evidence, because headquarters also lists removed members, and a needless restart would end the worker's jobs.
+func (m *Machine) hasRealmMoved(ctx context.Context, site *enrollmentpb.Site) bool {
+	state := m.State()
+	return state.Role == api.MachineWorker && m.isIsolated.Load() && m.isServedAt(ctx, state.listUnknownPeers(site)) && !m.isServedAt(ctx, state.ListEndpoints())
+}
+
+// isServedAt reports whether one of endpoints is a node of the realm that has a leader.
+func (m *Machine) isServedAt(ctx context.Context, endpoints []string) bool {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	var probes sync.WaitGroup
+	var isServed atomic.Bool
+	for _, endpoint := range endpoints {
+		probes.Go(func() {
+			_ = m.callNode(ctx, endpoint, func(_ context.Context, _ *client.Client, status api.Status) error {
+				if status.Realm == m.State().Realm && status.CanServe() {
+					isServed.Store(true)
+					cancel()
+				}
+				return nil
+			})
+		})
+	}
+	probes.Wait()
+	return isServed.Load()
 }
 
 func (m *Machine) callNode(ctx context.Context, endpoint string, use func(context.Context, *client.Client, api.Status) error) error {

@@ -105,7 +105,7 @@ func (m *Machine) renew(ctx context.Context, isWaiting bool) (isSettled bool, _ 
 	})
 	hasChanged := false
 	if err == nil {
-		hasChanged, err = m.installAnswer(roots, answer, reportHash, isWaiting)
+		hasChanged, err = m.installAnswer(ctx, roots, answer, reportHash, isWaiting)
 	} else if !errors.Is(err, enrollment.ErrRefused) && !enrollment.IsFinal(err) {
 		// The link of a cut-off site is reported otherwise.
 		return false, err
@@ -119,7 +119,7 @@ func (m *Machine) renew(ctx context.Context, isWaiting bool) (isSettled bool, _ 
 }
 
 // installAnswer reports whether the roots or the certificate have changed.
-func (m *Machine) installAnswer(roots certs.Roots, answer enrollment.Answer, reportHash string, isWaiting bool) (hasChanged bool, err error) {
+func (m *Machine) installAnswer(ctx context.Context, roots certs.Roots, answer enrollment.Answer, reportHash string, isWaiting bool) (hasChanged bool, err error) {
 	if hasChanged, err = m.installFiles(roots, answer); err != nil {
 		return false, err
 	}
@@ -134,9 +134,9 @@ func (m *Machine) installAnswer(roots certs.Roots, answer enrollment.Answer, rep
 		err = m.installSettings(answer)
 	}
 	if answer.Site != nil {
-		needsRestart := false
+		needsRestart, hasRealmMoved := false, m.hasRealmMoved(ctx, answer.Site)
 		siteErr := m.updateState(func(state *State) {
-			needsRestart = state.applySite(answer.Site, isWaiting, m.isIsolated.Load(), m.listUnreachable())
+			needsRestart = state.applySite(answer.Site, isWaiting, hasRealmMoved, m.listUnreachable())
 		})
 		if err = errors.Join(err, siteErr); siteErr == nil && needsRestart {
 			notify.Signal(m.restartDue)

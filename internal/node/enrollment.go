@@ -136,6 +136,9 @@ func (n *node) openEnrollment() error {
 			_, isMirrored := n.store.View().Origin(realm)
 			return isMirrored
 		},
+		ReadCommitTime: func(position api.Position) (time.Time, error) {
+			return n.store.View().ReadCommitTime(config.Realm, position)
+		},
 		ListHistories: n.listHistories, FindLossPosition: n.findLossPosition, Revoke: n.revokeReplacedMachine, LoadRevocations: n.directory.LoadLog,
 	})
 	n.links.Security = n.authority.NodeSecurityWith(auth.AnonymousProtocol{Name: enrollment.ProtocolName, Serve: n.enrollment.ServeConn})
