@@ -10,4 +10,4 @@
 
 **Test.** `TestEarliestUnusedInputsMakeRoomForALaterOne`.
 
-**Cost.** A backfill of early days fetches them again. A new leader does not know what the last day's runs have read.
+**Cost.** A backfill of early days fetches them again. A new leader does not know what the last day's runs have read, so it deletes nothing for a day. The first fix deleted a model in use after a restart, as an independent model tester (review of builds) showed.

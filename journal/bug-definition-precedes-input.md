@@ -10,4 +10,5 @@
 
 **Test.** `TestSiteKeepsItsDefinitionUntilANewConstantInputHasArrived`.
 
-**Cost.** The publisher's other job changes and requests wait for that transfer, as they do for code.
+**Cost.** The first fix made the publisher's other job changes and requests wait for that transfer, which an independent model tester (review of builds) showed as a hang. Those now end the wait, because
+an apply is atomic and a request must not overtake it: `TestNewInputInTransitDelaysNoOtherJobOrRequest`. A cut directly after that still stops the job.

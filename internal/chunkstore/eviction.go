@@ -90,6 +90,9 @@ func (p *prefetcher) recordUse(input model.Input, now time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.usedAt == nil || len(p.usedAt) >= maxUsageEntries {
+		if p.usedAt != nil {
+			p.unobservedAt = now
+		}
 		p.usedAt = map[string]time.Time{}
 	}
 	p.usedAt[input.Partition] = now
@@ -98,5 +101,12 @@ func (p *prefetcher) recordUse(input model.Input, now time.Time) {
 func (p *prefetcher) isRecentlyUsed(input model.Input, now time.Time) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return now.Sub(p.usedAt[input.Partition]) < cacheRetention
+	return now.Sub(p.usedAt[input.Partition]) < cacheRetention || now.Sub(p.unobservedAt) < cacheRetention
+}
+
+// recordUnobservedUses notes that another scheduler may have read any input until now.
+func (p *prefetcher) recordUnobservedUses(now time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.unobservedAt = now
 }

@@ -40,6 +40,9 @@ func TestEarliestUnusedInputsMakeRoomForALaterOne(t *testing.T) {
 		site.evictOutputs(t.Context(), plan.evicted)
 	}
 	requirePlan(1<<40, []api.Position{7}, nil)
+	site.prefetcher.recordUnobservedUses(time.Now())
+	requirePlan(minSpareBytes, []api.Position{7}, nil)
+	site.prefetcher.recordUnobservedUses(time.Now().Add(-cacheRetention))
 	requirePlan(minSpareBytes, []api.Position{7}, []api.Position{3, 4})
 	requirePlan(minSpareBytes+2*outputBytes, []api.Position{7}, []api.Position{5})
 	requirePlan(minSpareBytes+3*outputBytes, []api.Position{7}, nil)

@@ -62,6 +62,8 @@ type prefetcher struct {
 	states    map[api.Instance]*fetchState
 	// usedAt is keyed by partition.
 	usedAt map[string]time.Time
+	// unobservedAt is the last time for which usedAt may lack a use.
+	unobservedAt time.Time
 }
 
 // findState requires mutex.
@@ -116,9 +118,11 @@ func (s *Store) runPrefetcher(ctx context.Context) {
 	defer fetches.Wait()
 	var declared map[string]declaredPartition
 	var evictedAt time.Time
+	s.prefetcher.recordUnobservedUses(time.Now())
 	for nextListAt := time.Now(); ctx.Err() == nil; {
 		if !s.config.IsLeader() {
 			declared = nil
+			s.prefetcher.recordUnobservedUses(time.Now())
 		} else if start := time.Now(); !start.Before(nextListAt) {
 			if listed, err := s.listDeclared(ctx, declared); err == nil || declared == nil {
 				declared = listed

@@ -2,6 +2,7 @@ package orchestrator
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -360,4 +361,24 @@ func TestCutOffSiteRebuildsWithoutAnOptionalInputThatItHasTainted(t *testing.T) 
 		site.requireStale()
 		site.requireInputRun("site/plan", hq.getPartition("hq/model/1").RunID)
 	})
+}
+
+func TestNewInputInTransitDelaysNoOtherJobOrRequest(t *testing.T) {
+	for _, changesOtherJob := range []bool{false, true} {
+		t.Run(fmt.Sprint(changesOtherJob), func(t *testing.T) {
+			runWithUplink(t, func(t *testing.T, fleet *uplinkFleet, hq, site *testRealm) {
+				hq.applyJobs(newSiteJob("invoice"))
+				fleet.buildLargeModel("hq/model/2")
+				hq.applyJobs(newSiteJob("forecast/{n}", "@hq/model/2"))
+				advanceTime(5 * time.Second)
+				if !changesOtherJob {
+					hq.buildWithin("site/invoice", 10*time.Second)
+					return
+				}
+				hq.applyJobs(newSiteJob("plan"))
+				advanceTime(5 * time.Second)
+				require.Len(t, call(t, site.ListJobs, api.BuildListRequest{}).Jobs, 3)
+			})
+		})
+	}
 }

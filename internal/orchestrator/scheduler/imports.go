@@ -147,8 +147,10 @@ func (s *importScheduler) importOrigin(key model.Key, mirrorEnd api.Position) (p
 	if messages.Events, refusals, err = s.selectExportedMessages(origin, messages.Events); err != nil {
 		return progress, err
 	}
-	progress.importsJobs, err = s.importJobs(key, origin)
-	if model.IsNotExported(err) {
+	progress.importsJobs, err = s.importJobs(key, origin, hasOnlyOutcomes(messages.Events))
+	if errors.Is(err, errInputsInTransit) {
+		progress.isComplete = false
+	} else if model.IsNotExported(err) {
 		// Messages are delayed until the job is exported, but invalidations are imported.
 		messages.Events, progress.isComplete = nil, false
 	} else if progress.importsJobs || err != nil {

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"errors"
 	"log/slog"
 	"maps"
 	"slices"
@@ -14,6 +15,16 @@ import (
 
 // inputGrantTimeout is the time after which a publisher whose mirror is complete is known not to export an input, as after the loss of an archive.
 const inputGrantTimeout = time.Minute
+
+var errInputsInTransit = errors.New("the new inputs of the changed jobs have not arrived")
+
+// hasOnlyOutcomes reports whether each of messages answers a want of this realm. Any other must not overtake a job change.
+func hasOnlyOutcomes(messages []api.Event) bool {
+	return !slices.ContainsFunc(messages, func(event api.Event) bool {
+		message, _ := model.Decode[model.Message](event)
+		return message.WantOutcome == nil
+	})
+}
 
 func (s *importScheduler) isTrusted(origin string) bool {
 	return origin == s.state.Realm || api.MatchRealm(s.config.TrustedRealms, origin)
@@ -34,7 +45,8 @@ func (s *importScheduler) deleteUntrustedJobs() (found bool) {
 }
 
 // importJobs makes the imported jobs of origin equal to those of its latest catalog that apply here.
-func (s *importScheduler) importJobs(key model.Key, origin string) (changesJobs bool, err error) {
+// With mayAwaitInputs, it returns errInputsInTransit instead while every changed definition waits for a new input.
+func (s *importScheduler) importJobs(key model.Key, origin string, mayAwaitInputs bool) (changesJobs bool, err error) {
 	if !s.isTrusted(origin) {
 		return false, nil
 	}
@@ -47,7 +59,7 @@ func (s *importScheduler) importJobs(key model.Key, origin string) (changesJobs 
 	if isMirrorBehind || s.comparedCatalogs[origin] == cursor {
 		return false, nil
 	}
-	changes, err := s.listJobChanges(origin, catalog)
+	changes, err := s.listJobChanges(origin, catalog, mayAwaitInputs)
 	if err != nil {
 		return false, err
 	}
@@ -74,14 +86,14 @@ func (s *importScheduler) readExactVersion(request api.ReadStreamRequest) (api.S
 }
 
 // listJobChanges returns the event to append to each local job stream, by its NAME.
-func (s *importScheduler) listJobChanges(origin string, catalogEvent api.Event) (map[string]api.NewEvent, error) {
+func (s *importScheduler) listJobChanges(origin string, catalogEvent api.Event, mayAwaitInputs bool) (map[string]api.NewEvent, error) {
 	catalog, err := model.Decode[model.CatalogPublished](catalogEvent)
 	if err != nil {
 		model.ReportMalformed(catalogEvent, err)
 		return nil, nil
 	}
 	published, err := model.Reader(s.readExactVersion).ReadJobs(origin, catalog)
-	changes := make(map[string]api.NewEvent)
+	changes, waitingCount := make(map[string]api.NewEvent), 0
 	for jobKey, job := range s.state.Jobs {
 		if job.Info.Realm == origin {
 			changes[jobKey] = api.NewEvent{Type: model.TypeJobDeleted, Data: model.Encode(model.Empty{})}
@@ -111,13 +123,18 @@ func (s *importScheduler) listJobChanges(origin string, catalogEvent api.Event) 
 		if err == nil {
 			err = s.checkCodeArrival(&job.Info)
 		}
-		if err == nil && current != nil {
-			err = s.checkInputArrival(current, job, catalogEvent)
+		if err == nil && current != nil && mayAwaitInputs {
+			if err = s.checkInputArrival(current, job, catalogEvent); model.IsNotExported(err) {
+				waitingCount, err = waitingCount+1, nil
+			}
 		}
 		if err == nil && current != nil {
 			err = s.checkMissedTicks(current, &model.Job{Key: jobKey, Info: job.Info})
 		}
 		changes[jobKey] = api.NewEvent{Type: model.TypeJobImported, Data: model.Encode(job.Info)}
+	}
+	if err == nil && waitingCount > 0 && waitingCount == len(changes) {
+		return nil, errInputsInTransit
 	}
 	return changes, err
 }
@@ -148,7 +165,7 @@ func (s *importScheduler) checkCodeArrival(job *api.JobInfo) error {
 	return err
 }
 
-// checkInputArrival delays the import of next, as checkCodeArrival does, until the realm holds the constant inputs that next adds to current.
+// checkInputArrival returns api.CodePermissionDenied until the realm holds the constant inputs that next adds to current.
 // An input that the publisher has not built delays nothing. Nor does one that it has not exported within inputGrantTimeout of catalogEvent.
 func (s *importScheduler) checkInputArrival(current, next *model.Job, catalogEvent api.Event) error {
 	origin, previousInputs := next.Info.Realm, current.Spec.ListConstantInputs(s.state.Realm)
