@@ -28,6 +28,8 @@ func startRealmWithLaggingSurvivor(t *testing.T) (_ *testRealm, site *machinetes
 	realm.waitUntilEqual()
 	site.AppendEvents("late", 20)
 	mirrorOrigin(site, realm.nodes[1:]...)
+	// Without the third node, the commit needs the WAL of the first.
+	require.NoError(t, realm.nodes[2].shutDown())
 	realm.nodes[0].appendEvent("hq/orders", "last")
 	realm.shutDownAll()
 	return realm, site
