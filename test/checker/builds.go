@@ -78,10 +78,16 @@ func (c *originCheck) checkBuildQuery(operation *Operation) {
 
 // mayBeEarlyResult reports whether the answer of operation can be ahead of the mirror. A realm that the origin
 // dials receives its partitions, and the outcomes of the wants that it has imported, ahead of a backlog.
+// A backlog needs a fault or a slow host, during the call or within MaxRecovery before it.
 func (c *originCheck) mayBeEarlyResult(operation *Operation) bool {
 	_, name := api.SplitStream(operation.BuildQuery.Stream)
 	isDialed := len(c.manifest.Links) == 0 || slices.Contains(c.manifest.Links, Link{c.origin, operation.Realm})
-	return operation.Realm != c.origin && isDialed && (strings.HasPrefix(name, "build/partition/") || strings.HasPrefix(name, "build/want/@"))
+	if operation.Realm == c.origin || !isDialed || !strings.HasPrefix(name, "build/partition/") && !strings.HasPrefix(name, "build/want/@") {
+		return false
+	}
+	start := operation.Call - c.limits.MaxRecovery
+	return !c.manifest.HasAllFaults || c.wasHostSlow(start, operation.Return) ||
+		slices.ContainsFunc(c.manifest.Faults, func(fault Fault) bool { return fault.overlaps(start, operation.Return) })
 }
 
 // checkTaintIsPermanent refuses an instance that is built after its realm has answered that it is tainted.

@@ -349,7 +349,12 @@ func TestEarlyResultBindsOnlyLaterEarlyResults(t *testing.T) {
 	h.manifest.Links = []Link{{hq, site}}
 	require.ErrorContains(t, h.checkHistory(t).Err(), string(PromiseMonotonicReads), "a realm that dials gets no early result")
 
-	h.manifest.Links = []Link{{site, hq}}
+	h.manifest.Links, h.manifest.HasAllFaults = []Link{{site, hq}}, true
+	require.ErrorContains(t, h.checkHistory(t).Err(), string(PromiseMonotonicReads), "there is no backlog without a fault")
+
+	h.manifest.Faults = []Fault{{End: time.Millisecond, BlockedLink: Link{site, hq}}}
+	require.NoError(t, h.checkHistory(t).Err())
+
 	h.addBuildQueries(hq, stream, "run", "building")
 	require.ErrorContains(t, h.checkHistory(t).Err(), string(PromiseBuildState))
 }

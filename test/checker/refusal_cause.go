@@ -5,19 +5,12 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/test/hoststall"
 )
 
-// minHostStall is the stalled time within one second that can cause an election or a timeout.
-const minHostStall = 500 * time.Millisecond
-
-// hasHostStall reports whether a second between start and end had minHostStall.
-func (h *historyCheck) hasHostStall(start, end time.Duration) bool {
-	stalls := h.manifest.HostStalls
-	return slices.ContainsFunc(stalls, func(stall hoststall.Stall) bool {
-		first := max(stall.Start, start)
-		return stalls.SumBetween(first, min(first+time.Second, end)) >= minHostStall
-	})
+// wasHostSlow reports whether the host has stalled or lacked CPU time between start and end.
+func (h *historyCheck) wasHostSlow(start, end time.Duration) bool {
+	return h.manifest.HostStalls.CanCauseTimeout(start, end) ||
+		slices.ContainsFunc(h.manifest.CPUShortages, func(sample time.Duration) bool { return start <= sample && sample <= end })
 }
 
 func (f Fault) overlaps(start, end time.Duration) bool { return f.Start <= end && start <= f.End }
@@ -51,9 +44,7 @@ func (h *historyCheck) checkRefusalCause(operation *Operation, isRemote bool) {
 	if !operation.isRefused() || !slices.Contains(faultCodes, operation.Error.Code) {
 		return
 	}
-	start := operation.Call - h.limits.MaxRecovery
-	hasCause = hasCause || slices.ContainsFunc(h.manifest.CPUShortages, func(sample time.Duration) bool { return start <= sample && sample <= operation.Return })
-	hasCause = hasCause || h.hasHostStall(start, operation.Return)
+	hasCause = hasCause || h.wasHostSlow(operation.Call-h.limits.MaxRecovery, operation.Return)
 	switch operation.Error.Code {
 	case api.CodeDiskFull:
 		hasCause = hasFullDisk

@@ -56,10 +56,6 @@ func (f *operatedFleet) resolveFork(realm, origin, archiveName string) {
 		_, err := operator.ResolveFork(ctx, api.ResolveForkRequest{Realm: origin, DryRun: true})
 		return err
 	})
-	if f.url != "" && realm != fleet.HQ {
-		// A site cannot copy a shared prefix that it has deleted, and its floor can still rise after the dry run.
-		f.setRestartedMirror(realm, origin)
-	}
 	f.requireSuccess(realm, "fork", "resolve", origin, "--archive", archiveName, "--yes")
 }
 

@@ -51,11 +51,9 @@ type operatedFleet struct {
 	hasLateEvents atomic.Bool
 	// exportPositions has, while the sites fetch an interruption of their export, the position at which it resumes for each.
 	exportPositions atomic.Pointer[map[string]api.Position]
-	// restoredRealms may have shorter mirrors than the model. Each read holds readMutex, which guards them and restartedMirrors.
+	// restoredRealms may have shorter mirrors than the model. Each read holds readMutex, which guards them.
 	restoredRealms []string
-	// restartedMirrors has, by site, the origin whose mirror may have started again at position 1.
-	restartedMirrors map[string]string
-	readMutex        sync.RWMutex
+	readMutex      sync.RWMutex
 	// exportedPrefix selects the events of headquarters that sites have.
 	exportedPrefix string
 	// consumer resumes with its token after each operation, and has received consumed.
@@ -118,7 +116,6 @@ func startOperatedFleet(t *testing.T, seed uint64, hasRetention bool) *operatedF
 	}
 	t.Logf("seed %d, fleet %+v", seed, options.Shape)
 	f := &operatedFleet{random: rand.New(rand.NewPCG(seed, 0)), forkArchives: map[string][]string{}, exportedPrefix: exportedPrefix, consumed: eventModel{}}
-	f.restartedMirrors = map[string]string{}
 	f.consumer.Filter.StreamPrefix = "*" + modelStreamPrefix
 	f.archiveFleet = archiveFleet{restoreFleet: restoreFleet{t: t, Fleet: harness.Start(t, options)}, url: options.ArchiveURL}
 	f.model.Store(&eventModel{})
@@ -210,13 +207,6 @@ func (f *operatedFleet) publishModel(model eventModel) {
 	defer f.readMutex.Unlock()
 	f.model.Store(&model)
 	f.restoredRealms = nil
-	clear(f.restartedMirrors)
-}
-
-func (f *operatedFleet) setRestartedMirror(site, origin string) {
-	f.readMutex.Lock()
-	defer f.readMutex.Unlock()
-	f.restartedMirrors[site] = origin
 }
 
 func (f *operatedFleet) setRestoredRealms(realms ...string) {
@@ -266,7 +256,6 @@ func (f *operatedFleet) checkRandomRead(ctx context.Context, member *fleet.Node,
 	} else if realm != fleet.HQ {
 		exported := slices.DeleteFunc(slices.Clone(model[fleet.HQ]), func(stored api.Event) bool { return !strings.HasPrefix(stored.Stream, f.exportedPrefix) })
 		model = eventModel{realm: model[realm], placedSite: model[placedSite], fleet.HQ: exported}
-		delete(model, f.restartedMirrors[realm])
 	}
 	hasLateEvents := f.hasLateEvents.Load() && fleet.ExtractRealmName(member.Name) != fleet.HQ
 	mayLackExport := f.mayLackExport(ctx, member)

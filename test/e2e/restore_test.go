@@ -39,31 +39,34 @@ func startRestoreFleet(t *testing.T, siteNodeCount int) restoreFleet {
 // unansweredPattern matches the errors of a command that an election or a stalled node has interrupted.
 var unansweredPattern = regexp.MustCompile(`realmlog: (unavailable|outcome_unknown): `)
 
-// runUntilAnswered repeats a command that is interrupted before any output, unless its error contains expectedMessage.
-func (f restoreFleet) runUntilAnswered(expectedMessage, realm string, arguments ...string) (result harness.CommandResult) {
+// runUntilAnswered repeats a command that a stall of the host has interrupted, unless its error contains expectedMessage.
+// After output, it repeats only commands that continue where they have stopped.
+func (f restoreFleet) runUntilAnswered(expectedMessage, realm string, arguments ...string) (result harness.CommandResult, isRepeated bool) {
 	f.t.Helper()
+	stalls := harness.StartStallMonitor(f.t)
+	defer stalls.Stop()
+	isResumable := slices.Contains([]string{"archive", "fork", "restore", "retire"}, arguments[0])
 	harness.WaitUntil(f.t, func(context.Context) error {
+		start := time.Now()
 		result = f.RunCommand(realm, arguments...)
 		isExpected := expectedMessage != "" && strings.Contains(result.Stderr, expectedMessage)
-		if result.ExitCode != 0 && result.Stdout == "" && unansweredPattern.MatchString(result.Stderr) && !isExpected {
+		isInterrupted := result.Stdout == "" && unansweredPattern.MatchString(result.Stderr) ||
+			isResumable && strings.Contains(result.Stderr, "outcome_unknown: no answer from")
+		if result.ExitCode != 0 && isInterrupted && !isExpected && stalls.HasStalledSince(start) {
 			f.t.Logf("repeating %q after %s", arguments, result.Stderr)
+			isRepeated = true
 			return errors.New(result.Stderr)
 		}
 		return nil
 	})
-	return result
+	return result, isRepeated
 }
 
-// requireSuccess repeats a command of an operator whose node has stalled before it answered.
 func (f restoreFleet) requireSuccess(realm string, arguments ...string) string {
 	f.t.Helper()
-	result := f.runUntilAnswered("", realm, arguments...)
-	if slices.Contains([]string{"archive", "fork", "restore", "retire"}, arguments[0]) && strings.Contains(result.Stderr, "outcome_unknown: no answer from") {
-		f.t.Logf("repeating %v after: %s", arguments, result.Stderr)
-		result = f.runUntilAnswered("", realm, arguments...)
-		if arguments[0] == "fork" && strings.Contains(result.Stderr, "has not forked") {
-			return result.Stdout // The first attempt has resolved the fork.
-		}
+	result, isRepeated := f.runUntilAnswered("", realm, arguments...)
+	if isRepeated && arguments[0] == "fork" && strings.Contains(result.Stderr, "has not forked") {
+		return result.Stdout // An earlier attempt has resolved the fork.
 	}
 	require.Zero(f.t, result.ExitCode, "%s%s", result.Stdout, result.Stderr)
 	return result.Stdout
@@ -71,7 +74,7 @@ func (f restoreFleet) requireSuccess(realm string, arguments ...string) string {
 
 func (f restoreFleet) requireFailure(expectedMessage, realm string, arguments ...string) {
 	f.t.Helper()
-	result := f.runUntilAnswered(expectedMessage, realm, arguments...)
+	result, _ := f.runUntilAnswered(expectedMessage, realm, arguments...)
 	require.NotZero(f.t, result.ExitCode, result.Stdout)
 	require.Contains(f.t, result.Stderr, expectedMessage)
 }

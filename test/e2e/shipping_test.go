@@ -4,17 +4,17 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/fleet"
 	"github.com/kolvana/realmlog/internal/fleet/linkproxy"
 	"github.com/kolvana/realmlog/test/harness"
-	"github.com/kolvana/realmlog/test/hoststall"
 )
 
 func waitForUpload(t *testing.T, link *linkproxy.Link, byteCount int) {
@@ -174,6 +174,34 @@ func TestLinkThatIsUpTenSecondsAMinuteDrainsItsBacklog(t *testing.T) {
 	site.requireMirrored("hq")
 }
 
+// watchElections fails the test for each new term at a node that no stall of the host precedes by at most maxElectionDuration.
+func watchElections(t *testing.T, local *harness.Fleet, nodeName string) (stop func()) {
+	const maxElectionDuration = 3 * time.Second
+	stalls := harness.StartStallMonitor(t)
+	term, termSeenAt := local.FetchStatus(nodeName).Term, time.Now()
+	checkTerm := func() {
+		start := time.Now()
+		current := local.FetchStatus(nodeName).Term
+		if current != term && !stalls.HasStalledSince(termSeenAt.Add(-maxElectionDuration)) {
+			t.Errorf("the term rose from %d to %d without a stall of the host", term, current)
+		}
+		term, termSeenAt = current, start
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
+		for notify.Sleep(ctx, 100*time.Millisecond) == nil {
+			checkTerm()
+		}
+	})
+	return sync.OnceFunc(func() {
+		cancel()
+		watcher.Wait()
+		checkTerm()
+		stalls.Stop()
+	})
+}
+
 func TestNewSitesJoinARunningHeadquartersAndSpreadOverItsNodes(t *testing.T) {
 	t.Parallel()
 	local := harness.Start(t, harness.Options{Shape: harness.Shape{Sites: 4, Nodes: 1, HQNodes: 3}})
@@ -181,10 +209,8 @@ func TestNewSitesJoinARunningHeadquartersAndSpreadOverItsNodes(t *testing.T) {
 	hq.appendEvents(20_000)
 	old.appendEvents(100_000)
 	local.WaitForMirror("hq", "site-01")
-	monitor, err := hoststall.Start(t.TempDir(), time.Now())
-	require.NoError(t, err)
-	defer func() { require.NoError(t, monitor.Stop()) }()
-	term, stopLoad := local.FetchStatus("hq-1").Term, hq.startLoad()
+	stopWatching, stopLoad := watchElections(t, local, "hq-1"), hq.startLoad()
+	defer stopWatching()
 	for range 2 {
 		added, err := local.AddSite(t.Context())
 		require.NoError(t, err)
@@ -195,8 +221,7 @@ func TestNewSitesJoinARunningHeadquartersAndSpreadOverItsNodes(t *testing.T) {
 	}
 	stopLoad()
 	hq.requireMirrored("site-06")
-	isElectionExplained := func(stall hoststall.Stall) bool { return stall.End-stall.Start > 500*time.Millisecond }
-	require.True(t, local.FetchStatus("hq-1").Term == term || slices.ContainsFunc(monitor.ListStalls(), isElectionExplained), "an election without a stall of the host")
+	stopWatching()
 	local.WaitForStatus("hq-1", func(status api.Status) bool {
 		counts := map[string]int{}
 		for _, link := range status.Links {

@@ -19,6 +19,8 @@ const (
 	sampleInterval = 100 * time.Millisecond
 	// maxSampleDuration includes the time for the wake-up and the sync on a working host.
 	maxSampleDuration = sampleInterval + 50*time.Millisecond
+	// minHarmfulStall is the stalled time within one second that can cause an election or a timeout.
+	minHarmfulStall = 500 * time.Millisecond
 )
 
 // Stall is the part of a sample beyond maxSampleDuration, or its stolen share if that is longer. Its times count from the origin of its Monitor.
@@ -36,6 +38,14 @@ func (s Stalls) SumBetween(start, end time.Duration) (sum time.Duration) {
 		sum += max(min(stall.End, end)-max(stall.Start, start), 0)
 	}
 	return sum
+}
+
+// CanCauseTimeout reports whether a second between start and end had minHarmfulStall.
+func (s Stalls) CanCauseTimeout(start, end time.Duration) bool {
+	return slices.ContainsFunc(s, func(stall Stall) bool {
+		first := max(stall.Start, start)
+		return s.SumBetween(first, min(first+time.Second, end)) >= minHarmfulStall
+	})
 }
 
 // ExtendTimeout returns the length of the period before end that had timeout without a stall.
