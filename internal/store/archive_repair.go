@@ -27,11 +27,30 @@ type archiveRepairCall struct {
 	done    chan struct{}
 }
 
-// RepairArchive implements api.Maintenance. The repair continues if ctx ends.
+// RepairArchive implements api.Maintenance. It first replaces the missing segments, which takes only a listing,
+// so that uploads continue while it reads the whole archive in search of damaged ones.
 func (s *Store) RepairArchive(ctx context.Context, request api.RepairArchiveRequest) (api.ArchiveRepair, error) {
 	if s.archive == nil {
 		return api.ArchiveRepair{}, api.Errorf(api.CodeFailedPrecondition, "the configuration of node %s has no archive.url", s.config.Node)
 	}
+	repair, err := s.callArchiver(ctx, request)
+	if err != nil || !repair.Committed {
+		return repair, err
+	}
+	hasDamage, err := s.machine.View().MarkDamagedSegments(ctx, s.paceUpload)
+	if err != nil {
+		return api.ArchiveRepair{}, api.Errorf(api.CodeUnavailable, "cannot check the archive for damaged segments; repeat the request: %v", err)
+	} else if !hasDamage {
+		return repair, nil
+	}
+	refilledCount := repair.RefilledEvents
+	repair, err = s.callArchiver(ctx, request)
+	repair.RefilledEvents += refilledCount
+	return repair, err
+}
+
+// callArchiver has the archiver run one repair, which continues if ctx ends.
+func (s *Store) callArchiver(ctx context.Context, request api.RepairArchiveRequest) (api.ArchiveRepair, error) {
 	call := &archiveRepairCall{options: archive.RepairOptions{AcceptsStore: true, DeclaresLoss: request.DeclareLost}, done: make(chan struct{})}
 	for isAccepted := false; !isAccepted; {
 		if s.findLeadingTerm() == 0 || ctx.Err() != nil {

@@ -257,3 +257,25 @@ func TestStalledUploadOfAMirrorIsReportedAndDelaysNoOwnEvent(t *testing.T) {
 	page := requireAnswer(t, local.NewClient("hq").ReadStream, api.ReadStreamRequest{Stream: order.Stream})
 	require.Equal(t, order.Events[0].ID, page.Events[0].ID)
 }
+
+func TestRepairFindsADamagedSegmentAndLosesOnlyItsDamagedBlock(t *testing.T) {
+	local := startRetentionFleet(t, harness.Shape{Sites: 1, Nodes: 1, HQNodes: 1})
+	local.deleteCurrentEvents(placedSite)
+	local.waitUntilReleasedFilesAreDeleted()
+	local.Cut(placedSite)
+	paths, err := filepath.Glob(filepath.Join(strings.TrimPrefix(local.url, "file://"), "hq/*/segments/*/*/*-"+placedSite+".0-1-*.events"))
+	require.NoError(t, err)
+	require.Len(t, paths, 1)
+	content, err := os.ReadFile(paths[0])
+	require.NoError(t, err)
+	content[100] ^= 0xff
+	require.NoError(t, os.WriteFile(paths[0], content, 0o600))
+
+	local.requireFailure("--declare-lost", "hq", "archive", "repair", "--yes")
+	local.requireSuccess("hq", "archive", "repair", "--yes", "--declare-lost")
+	gaps := local.FetchStatus("hq-1").Storage.Gaps
+	require.Len(t, gaps, 1)
+	require.EqualValues(t, 1, gaps[0].First)
+	require.LessOrEqual(t, gaps[0].Last, api.Position(512))
+	local.requireSuccess("hq", "verify", "--archive", local.url)
+}

@@ -3,7 +3,7 @@
 // Each history of the realm writes below REALM/HISTORY/ and deletes nothing elsewhere:
 //
 //	manifests/  Numbered. The conditional creation of the next one commits objects, and fences other writers.
-//	segments/   Indexed segments and catalog pages. Once committed, they are never deleted.
+//	segments/   Indexed segments, catalog pages and damage markers. Once committed, they are never deleted.
 //	temporary/  Pieces, which have the events after the last segment, bundles of them, and stream tables. Later ones replace them.
 //	tail/       The events of the own log that follow the last restore point. Later points replace them.
 //

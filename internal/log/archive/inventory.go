@@ -23,6 +23,8 @@ var segmentNamePattern = regexp.MustCompile(`^\d+-(.+)-(\d+)-(\d+)-[0-9a-f]+\.ev
 type storedSegment struct {
 	key string
 	eventlog.Range
+	// isMarked means that the store has an object with damageSuffix for it.
+	isMarked bool
 }
 
 // inventory has the stored segments of one log, ordered by their last position.
@@ -31,19 +33,28 @@ type inventory []storedSegment
 // listInventories returns the inventory of each log of realm. It needs no manifest, because an operator may have copied only segments.
 func (r *Reader) listInventories(ctx context.Context, realm string) (map[string]inventory, error) {
 	directories, err := r.listHistoryDirectories(ctx, realm)
-	inventories := map[string]inventory{}
+	inventories, markedKeys := map[string]inventory{}, map[string]bool{}
 	for index := 0; err == nil && index < len(directories); index++ {
 		err = r.store.visitKeys(ctx, directories[index]+segmentsDirectory, "", func(key string) error {
 			if name, positions := parseSegmentKey(key); name != "" {
 				inventories[name] = append(inventories[name], storedSegment{key: key, Range: positions})
+			} else if segmentKey, isMarker := strings.CutSuffix(key, damageSuffix); isMarker {
+				markedKeys[segmentKey] = true
 			}
 			return nil
 		})
 	}
 	for _, segments := range inventories {
-		slices.SortStableFunc(segments, func(a, b storedSegment) int { return cmp.Compare(a.Last, b.Last) })
+		for index := range segments {
+			segments[index].isMarked = markedKeys[segments[index].key]
+		}
+		segments.sort()
 	}
 	return inventories, err
+}
+
+func (i inventory) sort() {
+	slices.SortStableFunc(i, func(a, b storedSegment) int { return cmp.Compare(a.Last, b.Last) })
 }
 
 // parseSegmentKey returns an empty name for the key of any other object.

@@ -36,6 +36,7 @@ type LogRepair struct {
 
 // Repair builds the catalog of each log anew from the segments that the store has, and uploads the deleted events
 // that it lacks from Source.ReadCopy. The next Archive uploads the other events that it lacks, and returns those catalogs.
+// Of a segment that MarkDamagedSegments has found, it keeps only the intact blocks.
 //
 // Invariant: each position up to Source.Deleted is then in a stored segment or in a Gap, and no later one is in a Gap.
 // The result omits the logs without a gap or a refill. It is also valid with ErrUndeclaredLoss.
@@ -119,7 +120,11 @@ func (w *Writer) CanRefillGap(ctx context.Context, sources []Source) (bool, erro
 	for _, source := range sources {
 		for _, gap := range source.Gaps {
 			probes.Go(func() error {
-				segment, err := w.newSegmentSearch(ctx, source, inventories[source.Name]).findSegmentWithMark(gap.End)
+				search := w.newSegmentSearch(ctx, source, inventories[source.Name])
+				if _, err := search.excludeDamagedSegments(); err != nil {
+					return err
+				}
+				segment, err := search.findSegmentWithMark(gap.End)
 				_, copyErr := source.readCopy(ctx, gap.End, eventlog.Range{First: gap.End.Position, Last: gap.End.Position}, 1)
 				canRefill.CompareAndSwap(false, segment.Key != "" || copyErr == nil)
 				return err
@@ -157,6 +162,9 @@ func (u *logUpload) rebuildCatalog(ctx context.Context, stored inventory) (LogRe
 		end = deleted
 	}
 	repair := LogRepair{Name: u.source.Name}
+	if err := u.replaceDamagedSegments(ctx, search, &repair); err != nil {
+		return repair, err
+	}
 	var entries []Entry
 	for end.Position > 0 {
 		entry, err := search.findRunEndingAt(end)
