@@ -51,7 +51,7 @@ A second find: the bisection of the merge log probed frames in a gap, which hid 
 
 If the realm and its archive are both lost, a site's floor can be beyond the restored watermark. A transfer message for the gap was the first design. It would let a site move a watermark without bytes, at any time, and each of the three
 receivers would have to agree. Instead the operator's repair commits one command that advances the watermark, releases the mirror up to there and records the gap. Nodes already skip a released prefix, and the transfer then starts
-from an ordinary anchor, also with a site of format 2. The cost is the incomplete block at the old watermark, because absent ranges consist of whole blocks.
+from an ordinary anchor, also with a site of format 2. The incomplete block at the old watermark was lost at first, and is [now archived](bug-gap-takes-earlier-events.md).
 
 ## A new site and a gap in the log of headquarters
 

@@ -8,4 +8,4 @@ It was a known issue. If such a copy became the archive and ended before the nod
 
 **Tests.** `TestRepairKeepsTheSegmentsOfAnEarlierCopy` and `TestRepairKeepsTheSegmentsOfAMirrorInACopyFromBeforeARestore`.
 
-**Still open.** Nothing records how many merge records a restore has kept, so those segments stay unused, as do a mirror's after a restore without the merged order.
+The merged order has [its own entry](bug-repair-drops-merge-segments.md).

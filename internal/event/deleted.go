@@ -1,6 +1,7 @@
 package event
 
 import (
+	"fmt"
 	"strings"
 
 	"github.com/kolvana/realmlog/api"
@@ -18,10 +19,15 @@ func NewDeletedError(realm string, floor api.Position, cause error, isTransient 
 		realm, floor+1, advice, cause)
 }
 
+// DescribeDeletedGap returns the start of the message of an api.CodeEventsLost error for deleted events of realm.
+func DescribeDeletedGap(realm string) string {
+	return fmt.Sprintf(deletedMessagePrefix+" of realm %q that this read needs, and the uplink ", realm)
+}
+
 // IsDeleted reports whether a read has failed because it needs deleted events, whether or not a retry may get them.
 func IsDeleted(err error) bool {
 	code := api.CodeOf(err)
-	return code == api.CodeEventsDeleted || code == api.CodeUnavailable && strings.HasPrefix(api.AsError(err, code).Message, deletedMessagePrefix)
+	return code == api.CodeEventsDeleted || (code == api.CodeUnavailable || code == api.CodeEventsLost) && strings.HasPrefix(api.AsError(err, code).Message, deletedMessagePrefix)
 }
 
 // FilteredCopyMessage is part of the error with which an origin refuses the deleted events of a filtered copy.

@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/base/knownissue"
 	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/test/harness"
 )
@@ -80,7 +79,7 @@ func TestRepairRefillsALostArchiveFromTheSiteAndCommitsTheRestAsGaps(t *testing.
 func TestSiteShipsAfterItsDeletedEventsWereLostWithHeadquartersAndItsArchive(t *testing.T) {
 	local := startRetentionFleet(t, harness.Shape{Sites: 1, Nodes: 1, HQNodes: 3})
 	local.appendEvents(placedSite, 700)
-	local.WaitForMirror("hq", placedSite)
+	mirroredEnd := local.WaitForMirror("hq", placedSite)
 	path := local.createBackup("hq")
 	local.deleteCurrentEvents(placedSite)
 	local.unmountArchive()
@@ -93,7 +92,10 @@ func TestSiteShipsAfterItsDeletedEventsWereLostWithHeadquartersAndItsArchive(t *
 	})
 
 	local.repairUntil(1, "--declare-lost")
-	local.repairUntil(0, "LOST: positions 513 to", "--declare-lost")
+	local.repairUntil(0, "LOST: positions", "--declare-lost")
+	gaps := local.FetchStatus(local.WaitForLeader("hq").Name).Storage.Gaps
+	require.Len(t, gaps, 1)
+	require.Greater(t, gaps[0].First, mirroredEnd)
 	local.appendEvents(placedSite, 1)
 	end := local.WaitForMirror("hq", placedSite)
 	for _, realm := range []string{placedSite, ""} {
@@ -115,7 +117,7 @@ func TestSiteShipsAfterItsDeletedEventsWereLostWithHeadquartersAndItsArchive(t *
 	local.requireSuccess("hq", "verify", "--archive", local.url)
 }
 
-func TestKnownIssueSiteReportsAGapAsEventsLost(t *testing.T) {
+func TestSiteReportsAGapAsEventsLost(t *testing.T) {
 	local := startRetentionFleet(t, harness.Shape{Sites: 1, Nodes: 1, HQNodes: 1})
 	local.deleteCurrentEvents(placedSite)
 	local.waitUntilReleasedFilesAreDeleted()
@@ -126,9 +128,16 @@ func TestKnownIssueSiteReportsAGapAsEventsLost(t *testing.T) {
 	local.WaitForMirror("hq", placedSite)
 	require.Contains(t, local.requireSuccess("hq", "archive", "repair", "--yes", "--declare-lost"), "LOST: positions 1 to")
 
-	_, err := newSingleAttemptClient(t, local.Fleet, placedSite+"-1").ReadEvents(t.Context(), api.ReadEventsRequest{Realm: placedSite})
-	require.ErrorContains(t, err, "cannot read positions 1 to")
-	knownissue.ExpectFailure(t, api.CodeOf(err) == api.CodeEventsLost, "a site answers unavailable, without the gap, for its deleted events in a gap")
+	reader, lost := local.NewNodeClient(placedSite+"-1"), local.FetchStatus("hq-1").Storage.Gaps[0]
+	for _, realm := range []string{placedSite, ""} {
+		_, err := reader.ReadEvents(t.Context(), api.ReadEventsRequest{Realm: realm})
+		require.Equal(t, api.CodeEventsLost, api.CodeOf(err), err)
+		gap := api.AsError(err, "").Gap
+		require.Equal(t, api.Gap{Log: placedSite, First: 1, Last: min(gap.Last, lost.Last), ResumeAfter: gap.ResumeAfter}, *gap)
+		page := requireAnswer(t, reader.ReadEvents, api.ReadEventsRequest{Realm: realm, After: gap.ResumeAfter, History: api.CurrentHistory})
+		index := slices.IndexFunc(page.Events, func(stored api.Event) bool { return strings.HasPrefix(stored.Stream, placedSite) })
+		require.Equal(t, gap.Last+1, page.Events[index].Position)
+	}
 }
 
 func TestStandbyRefillsTheLogOfHeadquarters(t *testing.T) {

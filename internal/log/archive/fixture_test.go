@@ -24,7 +24,7 @@ const testHistory api.HistoryID = 0x100
 var errInjected = errors.New("injected failure")
 
 type fixture struct {
-	// keptEnds has the results of Source.FindKeptEnd.
+	// keptEnds has the last positions for which Source.IsKeptPrefix is true.
 	keptEnds map[api.HistoryID]api.Position
 
 	t            testing.TB
@@ -75,7 +75,9 @@ func (f *fixture) buildSnapshot(end api.Position) Snapshot {
 	source := Source{
 		Name: f.logName, Events: cmp.Or(f.source, f.log.EventLog()), End: mark, IsIndexed: true,
 		Inherited: f.inherited, Deleted: f.deleted, Gaps: f.gaps, HasNoOtherSource: f.logName == "hq", ReadCopy: f.readCopy,
-		FindKeptEnd: func(earlier api.HistoryID) api.Position { return f.keptEnds[earlier] },
+		IsKeptPrefix: func(earlier api.HistoryID, _ *eventlog.Log, last api.Position) (bool, error) {
+			return last <= f.keptEnds[earlier], nil
+		},
 	}
 	return Snapshot{Sources: []Source{source}, Record: f.record, EncodeState: func([]Log) []byte { return nil }, IsStateChanged: func([]byte) bool { return false }}
 }

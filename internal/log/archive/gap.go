@@ -23,7 +23,7 @@ const (
 	keptCatalogLevel = lostCatalogLevel - 1
 )
 
-// Gap is a range of whole blocks that the nodes have deleted, and that the archive has lost.
+// Gap is a range that the nodes have deleted, and that the archive has lost. It ends with a block, and only that of AppendGap can start within one.
 type Gap struct{ After, End event.Mark }
 
 // Contains reports whether position is in the gap.

@@ -92,8 +92,8 @@ type segmentSearch struct {
 	directory string
 	// catalogs refer only to segments of this history. Their pages may be lost.
 	catalogs []Catalog
-	// findKeptEnd is Source.FindKeptEnd.
-	findKeptEnd func(api.HistoryID) api.Position
+	// isKeptPrefix is Source.IsKeptPrefix.
+	isKeptPrefix func(api.HistoryID, *eventlog.Log, api.Position) (bool, error)
 }
 
 // loadEntry returns the entry of a segment from its own page.
@@ -129,13 +129,17 @@ func (s *segmentSearch) findSegmentWithMark(mark event.Mark) (found Entry, _ err
 }
 
 func (s *segmentSearch) hasBlockEnd(segment Entry, mark event.Mark) (bool, error) {
-	positions := eventlog.Range{First: mark.Position, Last: mark.Position}
-	raw, err := segmentReader{Locator: Locator{reader: s.reader}, entry: segment}.ReadBlocks(nil, positions, 1)
-	if err != nil {
-		return false, err
-	}
-	header, err := eventlog.ParseHeader(raw)
+	header, err := s.readLastHeader(segment, mark.Position)
 	return err == nil && header.End == mark, err
+}
+
+// readLastHeader returns the header of the block or fragment of segment that ends at position last.
+func (s *segmentSearch) readLastHeader(segment Entry, last api.Position) (eventlog.Header, error) {
+	raw, err := segmentReader{Locator: Locator{reader: s.reader}, entry: segment}.ReadBlocks(nil, eventlog.Range{First: last, Last: last}, 1)
+	if err != nil {
+		return eventlog.Header{}, err
+	}
+	return eventlog.ParseHeader(raw)
 }
 
 // findRunEndingAt returns the entry of keptCatalogLevel for the longest run of stored segments that ends at mark.
@@ -181,9 +185,8 @@ func (s *segmentSearch) isOwnSegment(candidate storedSegment) (bool, error) {
 	if strings.HasPrefix(candidate.key, s.directory) {
 		return true, nil
 	}
-	var history api.HistoryID
-	if elements := strings.Split(candidate.key, "/"); s.findKeptEnd != nil && history.UnmarshalText([]byte(elements[1])) == nil && candidate.Last <= s.findKeptEnd(history) {
-		return true, nil
+	if isKept, err := s.isKeptSegment(candidate); isKept || err != nil && !isLost(err) {
+		return isKept, err
 	}
 	for _, catalog := range s.catalogs {
 		if candidate.Last > catalog.End.Position {
@@ -195,4 +198,34 @@ func (s *segmentSearch) isOwnSegment(candidate storedSegment) (bool, error) {
 		}
 	}
 	return false, nil
+}
+
+// isKeptSegment reports whether the restores since the history that has uploaded candidate have kept its events.
+func (s *segmentSearch) isKeptSegment(candidate storedSegment) (bool, error) {
+	var history api.HistoryID
+	if isHistory := history.UnmarshalText([]byte(strings.Split(candidate.key, "/")[1])) == nil; !isHistory || s.isKeptPrefix == nil {
+		return false, nil
+	}
+	events, err := s.reader.OpenEvents(Log{Catalog: Catalog{End: event.Mark{Position: candidate.Last}, lastKey: candidate.key}})
+	if err != nil {
+		return false, err
+	}
+	return s.isKeptPrefix(history, events.EventLog(), candidate.Last)
+}
+
+// findBlockStart returns the last block boundary at or before end, which is the zero mark or the end of a stored segment.
+// Only the segment before a gap can end within a block.
+func (s *segmentSearch) findBlockStart(end event.Mark) (event.Mark, error) {
+	if end.Position == 0 {
+		return end, nil
+	}
+	segment, err := s.findSegmentWithMark(end)
+	if segment.Key == "" {
+		return end, err
+	}
+	header, err := s.readLastHeader(segment, end.Position)
+	if isLost(err) || err == nil && header.IsSealed {
+		return end, nil
+	}
+	return header.Previous, err
 }

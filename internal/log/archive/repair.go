@@ -136,7 +136,7 @@ func (w *Writer) CanRefillGap(ctx context.Context, sources []Source) (bool, erro
 }
 
 func (w *Writer) newSegmentSearch(ctx context.Context, source Source, stored inventory) *segmentSearch {
-	return &segmentSearch{reader: w.config.Reader.WithEmptyCache(ctx), inventory: stored, directory: w.directory, catalogs: []Catalog{source.Inherited}, findKeptEnd: source.FindKeptEnd}
+	return &segmentSearch{reader: w.config.Reader.WithEmptyCache(ctx), inventory: stored, directory: w.directory, catalogs: []Catalog{source.Inherited}, isKeptPrefix: source.IsKeptPrefix}
 }
 
 // areGapsCovered reports whether each of gaps is within one of declared.
@@ -183,7 +183,7 @@ func (u *logUpload) rebuildCatalog(ctx context.Context, stored inventory) (LogRe
 			}
 			continue
 		case entry.Key == "":
-			if entry, err = u.refillRange(ctx, Gap{After: after, End: end}, &repair); err != nil {
+			if entry, err = u.refillRange(ctx, search, Gap{After: after, End: end}, &repair); err != nil {
 				return repair, err
 			}
 		}
@@ -216,8 +216,12 @@ func (u *logUpload) storeRepairedPage(ctx context.Context, entries []Entry) erro
 
 // refillRange uploads the longest suffix of missing that a copy supplies, and returns its entry.
 // If there is none, it returns the entry of the gap. It adds either to repair.
-func (u *logUpload) refillRange(ctx context.Context, missing Gap, repair *LogRepair) (Entry, error) {
-	for after := missing.After.Position; after < missing.End.Position; {
+func (u *logUpload) refillRange(ctx context.Context, search *segmentSearch, missing Gap, repair *LogRepair) (Entry, error) {
+	boundary, err := search.findBlockStart(missing.After)
+	if err != nil {
+		return Entry{}, err
+	}
+	for after := boundary.Position; after < missing.End.Position; {
 		start, isFound := FindSuffixStart(after, missing.End.Position, func(first api.Position) ([]byte, error) {
 			return u.source.readCopy(ctx, missing.End, eventlog.Range{First: first, Last: missing.End.Position}, 1)
 		})
@@ -226,7 +230,7 @@ func (u *logUpload) refillRange(ctx context.Context, missing Gap, repair *LogRep
 		}
 		catalog, err := u.uploadCopy(ctx, start, missing.End)
 		if err == nil {
-			repair.RefilledCount += uint64(missing.End.Position - start.Position)
+			repair.RefilledCount += uint64(missing.End.Position - max(start.Position, missing.After.Position))
 			return newKeptEntry(catalog.lastKey, start, missing.End), nil
 		}
 		unsupplied, isUnsupplied := errors.AsType[*unsuppliedError](err)

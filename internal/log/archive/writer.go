@@ -61,8 +61,9 @@ type Source struct {
 	Deleted event.Mark
 	// HasNoOtherSource means that no other realm supplies that prefix if Inherited lacks it.
 	HasNoOtherSource bool
-	// FindKeptEnd, unless nil, returns how far the log with Name in an earlier history is known to be a prefix of this one.
-	FindKeptEnd func(earlier api.HistoryID) api.Position
+	// IsKeptPrefix, unless nil, reports whether the log with Name in an earlier history is known to be a prefix of this one
+	// up to position last. The parameter events reads that earlier log from the store.
+	IsKeptPrefix func(earlier api.HistoryID, events *eventlog.Log, last api.Position) (bool, error)
 	// ReadCopy, unless nil, returns the leading blocks of positions from another node or realm whose log has anchor.
 	// The first block is a fragment if positions starts within it.
 	ReadCopy func(ctx context.Context, anchor event.Mark, positions eventlog.Range, maxBytes int) ([]byte, error)

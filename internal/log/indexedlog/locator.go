@@ -11,7 +11,7 @@ import (
 )
 
 // Segment identifies the events after After, which is a block boundary, up to End.
-// Only the newest segment of a log may end within a block.
+// Only the newest segment of a log, and one before a gap of its archive, may end within a block.
 type Segment struct{ After, End event.Mark }
 
 // Range returns the positions of the segment.

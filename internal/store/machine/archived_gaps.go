@@ -4,13 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/bincodec"
 	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/log/archive"
+	"github.com/kolvana/realmlog/internal/log/eventlog"
 	"github.com/kolvana/realmlog/internal/log/history"
 )
 
@@ -25,6 +28,20 @@ func newGapError(gap api.Gap) gapError {
 	refusal := api.Errorf(api.CodeEventsLost, "cannot read positions %d to %d of %s from the archive: %s", gap.First, gap.Last, gap.Log, event.LostMessage)
 	refusal.Gap = &gap
 	return gapError{refusal: refusal}
+}
+
+// gapMessagePattern matches the message of newGapError. Only that text crosses a link.
+var gapMessagePattern = regexp.MustCompile(`cannot read positions (\d+) to (\d+) of \S+ from the archive: ` + event.LostMessage)
+
+// parseGapError returns the positions of the gap that another realm has reported with err.
+func parseGapError(err error) (_ eventlog.Range, isGap bool) {
+	match := gapMessagePattern.FindStringSubmatch(err.Error())
+	if match == nil {
+		return eventlog.Range{}, false
+	}
+	first, firstErr := strconv.ParseUint(match[1], 10, 64)
+	last, lastErr := strconv.ParseUint(match[2], 10, 64)
+	return eventlog.Range{First: api.Position(first), Last: api.Position(last)}, firstErr == nil && lastErr == nil
 }
 
 // findGap returns the gap that has caused err, or nil.
@@ -69,6 +86,7 @@ func (v *View) addResumeCursor(request *api.ReadEventsRequest, err *error) {
 		}
 	}
 	resumable := newGapError(gap)
+	resumable.refusal.Message = lost.refusal.Message
 	if resumable.refusal.RewoundToken = v.findTokenAfter(request, gap); resumable.refusal.RewoundToken != "" {
 		resumable.refusal.Message += fmt.Sprintf("; the replay continues with token %s", resumable.refusal.RewoundToken)
 	} else {
@@ -134,7 +152,7 @@ type mirrorSkip struct {
 	archived ArchivedLog
 }
 
-// FindSkippedGap returns the gap with which the mirror continues after prefix. It starts at the last whole block.
+// FindSkippedGap returns the gap with which the mirror continues after prefix. It starts after the watermark.
 // The result is false if the mirror needs no gap, or if the origin has another history.
 func (v *View) FindSkippedGap(prefix DeletedPrefix) (_ api.Gap, isNeeded bool, _ error) {
 	gap, isNeeded, err := v.findSkippedGap(prefix)
@@ -157,11 +175,8 @@ func (v *View) findSkippedGap(prefix DeletedPrefix) (gap archive.Gap, isNeeded b
 		return gap, false, err
 	}
 	lineage, err := loadLineage(found.log, prefix.Origin, end)
-	if err != nil || !slices.Equal(lineage, prefix.Lineage.truncateAt(end)) {
-		return gap, false, err
-	}
-	gap.After, err = found.log.FindBlockBoundary(end)
-	return gap, err == nil, err
+	gap.After = history.Watermark
+	return gap, err == nil && slices.Equal(lineage, prefix.Lineage.truncateAt(end)), err
 }
 
 // truncateAt returns the incarnations with events up to position end.

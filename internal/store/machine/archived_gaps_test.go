@@ -91,14 +91,16 @@ func TestMirrorContinuesAfterEventsThatItsOriginHasDeletedAndNoSourceHas(t *test
 			r.Mirror(r.site, 4000)
 			r.Commit(r.uploadView())
 
-			keptEnd := mirroredEnd / 512 * 512
-			require.Equal(t, []api.Gap{{Log: "site", First: keptEnd + 1, Last: 2048}}, r.View().ListGaps())
+			require.Equal(t, []api.Gap{{Log: "site", First: mirroredEnd + 1, Last: 2048}}, r.View().ListGaps())
 			manifest := r.SaveCheckpoint()
 			require.NoError(t, r.DropReleased())
 			r.restartWith(r.objects, manifest)
-			expected := listPositions([2]api.Position{1, keptEnd}, [2]api.Position{2049, 4000})
+			expected := listPositions([2]api.Position{1, mirroredEnd}, [2]api.Position{2049, 4000})
 			require.Equal(t, expected, r.replayAcrossGaps("site"))
 			require.Equal(t, expected, r.replayAcrossGaps(""))
+			gaps := r.View().ListGaps()
+			r.repairArchive()
+			require.Equal(t, gaps, r.View().ListGaps())
 		})
 	}
 }

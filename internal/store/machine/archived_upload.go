@@ -10,7 +10,7 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/log/archive"
-	"github.com/kolvana/realmlog/internal/store/mergelog"
+	"github.com/kolvana/realmlog/internal/log/eventlog"
 )
 
 // maxLineageReaders bounds the mirrors whose incarnations are read from other nodes at once.
@@ -160,8 +160,8 @@ func (v *View) listArchiveSources(manifest Manifest) (sources []archive.Source, 
 			Name: log.PeerName, Events: log.Events, End: marks[index], IsIndexed: log.Indexed != nil,
 			Inherited: recorded.Catalog, Gaps: recorded.Gaps, Deleted: v.state.findDeletedEnd(log), ReadCopy: v.machine.newCopyReader(log),
 			HasNoOtherSource: log.PeerName == v.machine.realm && v.machine.config.HasNoUplink,
-			FindKeptEnd: func(earlier api.HistoryID) api.Position {
-				return v.findRestoredEnd(archived[0].Lineage, earlier, index)
+			IsKeptPrefix: func(earlier api.HistoryID, events *eventlog.Log, last api.Position) (bool, error) {
+				return v.isKeptByRestores(archived[0].Lineage, earlier, index, events, last)
 			},
 		})
 	}
@@ -181,26 +181,4 @@ func (v *View) describeArchivedMirror(found *source, archived *ArchivedLog) erro
 	}
 	archived.IsFiltered, err = v.isFilteredUpTo(found, found.committed)
 	return err
-}
-
-// findRestoredEnd returns how much of the log with logIndex in OpenLogs the restores in lineage have kept of the history earlier.
-// It is 0 if that is unknown, as it is for the merge log.
-func (v *View) findRestoredEnd(lineage Lineage, earlier api.HistoryID, logIndex int) api.Position {
-	index := slices.IndexFunc(lineage, func(incarnation Incarnation) bool { return incarnation.HistoryID() == earlier })
-	if index < 0 || index+1 == len(lineage) {
-		return 0
-	}
-	if logIndex == 0 {
-		return lineage[index+1].Parent.Position
-	}
-	cache, err := v.loadReadCache()
-	if err != nil || logIndex < firstMirrorLogIndex || index >= len(cache.keptCounts) {
-		return 0
-	}
-	historyIndex := logIndex - firstMirrorLogIndex
-	count := cache.keptCounts[index].Of(firstMirrorIndex + mergelog.Source(historyIndex))
-	if count == 0 {
-		return 0
-	}
-	return v.state.histories[historyIndex].Base.Position + api.Position(count)
 }

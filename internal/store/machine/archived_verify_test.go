@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/base/knownissue"
 	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/log/archive"
 	"github.com/kolvana/realmlog/internal/log/indexedlog"
@@ -59,11 +58,13 @@ func TestPointBeforeTheRecordedOneIsReported(t *testing.T) {
 }
 
 // repairCopyFromBeforeARestore returns a realm whose archive has lost all that it has uploaded since its restore at position 1,200 of each log.
-func repairCopyFromBeforeARestore(t *testing.T) *archivedRealm {
+// The earlier history has mirrored abandonedCount events after that point, and the archive has those segments too.
+func repairCopyFromBeforeARestore(t *testing.T, abandonedCount int) *archivedRealm {
 	r := newArchivedRealm(t)
 	r.mirrorAndDelete(1200)
 	points, err := machine.ListRestorePoints(archive.NewReader(t.Context(), archive.ReaderConfig{Store: r.objects, Resources: indexedlog.NewResources(indexedlog.ResourceOptions{})}), "hq")
 	require.NoError(t, err)
+	r.mirrorAndDelete(abandonedCount)
 	r.openNode(vfs.NewMemory())
 	staging, err := r.StartStaging(points[0].Manifest)
 	require.NoError(t, err)
@@ -86,15 +87,15 @@ func repairCopyFromBeforeARestore(t *testing.T) *archivedRealm {
 }
 
 func TestRepairKeepsTheSegmentsOfAMirrorInACopyFromBeforeARestore(t *testing.T) {
-	gaps := repairCopyFromBeforeARestore(t).View().ArchivedLog("site.0").Gaps
+	gaps := repairCopyFromBeforeARestore(t, 0).View().ArchivedLog("site.0").Gaps
 	require.Len(t, gaps, 1)
 	require.EqualValues(t, 1024, gaps[0].After.Position)
 }
 
-func TestKnownIssueRepairKeepsTheMergeSegmentsOfACopyFromBeforeARestore(t *testing.T) {
-	gaps := repairCopyFromBeforeARestore(t).View().ArchivedLog(machine.MergeLogName).Gaps
+func TestRepairKeepsTheMergeSegmentsOfACopyFromBeforeARestore(t *testing.T) {
+	gaps := repairCopyFromBeforeARestore(t, 900).View().ArchivedLog(machine.MergeLogName).Gaps
 	require.Len(t, gaps, 1)
-	knownissue.ExpectFailure(t, gaps[0].After.Position > 0, "nothing records how many merge records a restore has kept")
+	require.EqualValues(t, 1024, gaps[0].After.Position)
 }
 
 func runSequentially(count int, run func(index int) error) (err error) {

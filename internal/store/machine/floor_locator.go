@@ -71,12 +71,19 @@ func (p upstreamPrefix) locate() (eventlog.Range, indexedlog.SegmentReader, erro
 	return eventlog.Range{First: 1, Last: p.floor.Position}, p, nil
 }
 
-func (p upstreamPrefix) sendRequest(kind byte, body []byte) ([]byte, error) {
+// sendRequest returns a gapError if the uplink has lost one of positions, all of which the request needs.
+func (p upstreamPrefix) sendRequest(kind byte, positions eventlog.Range, body []byte) ([]byte, error) {
 	response, err := p.machine.callAnyUplink(append(event.AppendMark(bincodec.AppendBytes([]byte{kind}, p.realm), p.floor), body...))
-	if err != nil {
-		return nil, event.NewDeletedError(p.realm, p.floor.Position, err, errors.Is(err, peercall.ErrTransient))
+	if err == nil {
+		return response, nil
 	}
-	return response, nil
+	// The uplink also fails at a gap that only keeps it from comparing the floor.
+	if lost, isGap := parseGapError(err); isGap && lost.First <= positions.Last && positions.First <= lost.Last {
+		gapErr := newGapError(api.Gap{Log: p.realm, First: lost.First, Last: min(lost.Last, p.floor.Position)})
+		gapErr.refusal.Message = event.DescribeDeletedGap(p.realm) + gapErr.refusal.Message
+		return nil, gapErr
+	}
+	return nil, event.NewDeletedError(p.realm, p.floor.Position, err, errors.Is(err, peercall.ErrTransient))
 }
 
 // callAnyUplink asks the peers even if this node has an uplink, because they may have one to another realm.
@@ -100,7 +107,7 @@ func (m *Machine) callUplink(request []byte) ([]byte, error) {
 }
 
 func (p upstreamPrefix) QueryIndex(request index.Request) (index.Response, error) {
-	return decodeIndexResponse(p.sendRequest(requestIndexQuery, request.Append(nil)))
+	return decodeIndexResponse(p.sendRequest(requestIndexQuery, eventlog.Range{First: request.First, Last: request.Last}, request.Append(nil)))
 }
 
 // ServeUplinkRequest answers the Config.CallUplink of another realm, wherever the events are stored.

@@ -61,7 +61,7 @@ func (p upstreamPrefix) ReadBlocks(buffer []byte, positions eventlog.Range, maxB
 }
 
 func (p upstreamPrefix) fetchBlocks(positions eventlog.Range, maxBytes int) ([]byte, error) {
-	blocks, err := p.sendRequest(requestBlocks, appendPositions(nil, positions, maxBytes))
+	blocks, err := p.sendRequest(requestBlocks, eventlog.Range{First: positions.First, Last: positions.First}, appendPositions(nil, positions, maxBytes))
 	if err == nil {
 		p.machine.uplinkResponses.addResponse(uplinkResponse{floor: p.floor, blocks: blocks})
 	}

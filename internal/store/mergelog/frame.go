@@ -193,3 +193,18 @@ func (r *Reader) loadRecords(loaded *frame, last api.Position) error {
 	}
 	return nil
 }
+
+// HasOnlyEventsWithin reports whether the records up to position last order at most limit events of each source.
+func (r *Reader) HasOnlyEventsWithin(last api.Position, limit Counts) (bool, error) {
+	first := last - (last-1)%recordsPerFrame
+	loaded := &frame{first: first, last: first - 1}
+	if err := r.loadRecords(loaded, last); err != nil {
+		return false, err
+	}
+	for source, count := range loaded.end {
+		if count > limit.Of(Source(source)) {
+			return false, nil
+		}
+	}
+	return true, nil
+}
