@@ -53,6 +53,8 @@ type Directory struct {
 	mutex    sync.Mutex
 	records  map[string]*record
 	sessions map[*session]struct{}
+	// stagedRevocations is empty except during EnforceStagedRevocations.
+	stagedRevocations []*record
 	// revision counts the changes of records.
 	revision     uint64
 	linkSettings atomic.Pointer[linkSettings]

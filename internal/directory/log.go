@@ -29,9 +29,12 @@ const (
 	logTimeout      = 5 * time.Second
 )
 
+// ReadStreamFunc reads a stream of the local realm.
+type ReadStreamFunc func(context.Context, api.ReadStreamRequest) (api.StreamPage, error)
+
 // Realm is the local realm, as the authority uses it.
 type Realm struct {
-	ReadStream func(context.Context, api.ReadStreamRequest) (api.StreamPage, error)
+	ReadStream ReadStreamFunc
 	// Commit appends to a reserved stream.
 	Commit        func(context.Context, ...api.StreamAppend) error
 	Status        func() consensus.Status
@@ -96,10 +99,21 @@ func (d *Directory) LoadLog(ctx context.Context) error {
 	return err
 }
 
-// readLog checks no signature: only nodes append to the stream, and their certificates may have been revoked since.
 func (d *Directory) readLog(ctx context.Context, isStale bool) error {
+	return d.visitLog(ctx, d.log.ReadStream, d.log.nextVersion, isStale, func(records []*record, nextVersion api.Version) {
+		for _, r := range records {
+			d.log.versions[r.key] = max(d.log.versions[r.key], r.entry.Version)
+		}
+		d.log.nextVersion = nextVersion
+		d.applyRecords(records, nil)
+	})
+}
+
+// visitLog calls visit with the records of each page from version on.
+// It checks no signature: only nodes append to the stream, and their certificates may have been revoked since.
+func (d *Directory) visitLog(ctx context.Context, read ReadStreamFunc, version api.Version, isStale bool, visit func(_ []*record, nextVersion api.Version)) error {
 	for {
-		page, err := d.log.ReadStream(ctx, api.ReadStreamRequest{Stream: d.config.Realm + streamName, From: new(d.log.nextVersion), Stale: isStale})
+		page, err := read(ctx, api.ReadStreamRequest{Stream: d.config.Realm + streamName, From: new(version), Stale: isStale})
 		if api.CodeOf(err) == api.CodeNotFound || err == nil && len(page.Events) == 0 {
 			return nil
 		}
@@ -112,13 +126,9 @@ func (d *Directory) readLog(ctx context.Context, isStale bool) error {
 			if err != nil {
 				slog.Error("a directory event is ignored", "stream", event.Stream, "version", event.Version, "error", err)
 			}
-			for _, r := range decoded {
-				d.log.versions[r.key] = max(d.log.versions[r.key], r.entry.Version)
-			}
-			records, d.log.nextVersion = append(records, decoded...), event.Version+1
+			records, version = append(records, decoded...), event.Version+1
 		}
-		d.applyRecords(records, nil)
-		if d.log.nextVersion > page.LastVersion {
+		if visit(records, version); version > page.LastVersion {
 			return nil
 		}
 	}

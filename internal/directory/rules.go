@@ -40,10 +40,20 @@ func (d *Directory) isLocalUser(r *record) bool {
 func (d *Directory) buildRulesLocked() auth.FleetRules {
 	rules := auth.FleetRules{Revocations: map[auth.RevocationTarget]time.Time{}}
 	d.isEnforcedUser = map[string]bool{}
+	addRevocation := func(r *record) {
+		revocation := r.entry.GetRevocation()
+		target := auth.RevocationTarget{Realm: revocation.Realm, Name: revocation.Name, Serial: revocation.Serial}
+		if revokedAt := time.Unix(0, r.entry.Version); revokedAt.After(rules.Revocations[target]) {
+			rules.Revocations[target] = revokedAt
+		}
+	}
+	for _, r := range d.stagedRevocations {
+		addRevocation(r)
+	}
 	var clientRecords []*record
 	for _, r := range d.records {
 		if revocation := r.entry.GetRevocation(); revocation != nil {
-			rules.Revocations[auth.RevocationTarget{Realm: revocation.Realm, Name: revocation.Name, Serial: revocation.Serial}] = time.Unix(0, r.entry.Version)
+			addRevocation(r)
 			if d.concernsClients(revocation) {
 				clientRecords = append(clientRecords, r)
 			}

@@ -39,7 +39,9 @@ func (c *copySearch) keepDialing(uplink *Uplink, address string) {
 }
 
 func (c *copySearch) runLink(carried *link.Link) {
-	c.shipper.attachDirectory(carried)
+	if c.knowsRevocations {
+		c.shipper.attachDirectory(carried)
+	}
 	err := carried.Run(c.ctx, c)
 	slog.Debug("link of a restore closed", "remote_realm", carried.ID.Realm, "cause", err)
 }

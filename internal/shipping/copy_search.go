@@ -33,6 +33,8 @@ const copyAnswerTimeout = 15 * time.Second
 type copySearch struct {
 	store.CopySearch
 	shipper *Shipper
+	// knowsRevocations is false if a link may be that of a node that the own log revokes. Its directory records are then not taken.
+	knowsRevocations bool
 	// ctx ends the links.
 	ctx     context.Context
 	changed notify.Broadcaster
@@ -71,11 +73,16 @@ func (s *Shipper) SearchCopies(ctx context.Context, request store.CopySearch) ([
 	if slices.Contains(request.Ignored, "*") && !request.NeedsClock {
 		return nil, nil
 	}
+	knowsRevocations, release, err := s.enforceStagedRevocations(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	var dialers sync.WaitGroup
 	defer dialers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	search := &copySearch{CopySearch: request, shipper: s, ctx: ctx, answers: map[string]copyAnswer{}, clocks: map[string]time.Time{}}
+	search := &copySearch{CopySearch: request, shipper: s, ctx: ctx, knowsRevocations: knowsRevocations, answers: map[string]copyAnswer{}, clocks: map[string]time.Time{}}
 	s.links.search.Store(search)
 	defer s.links.search.Store(nil)
 	search.dialUplinks(&dialers)

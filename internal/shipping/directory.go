@@ -3,7 +3,9 @@ package shipping
 import (
 	"context"
 	"log/slog"
+	"slices"
 
+	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/directory"
 	"github.com/kolvana/realmlog/internal/shipping/link"
 	"github.com/kolvana/realmlog/internal/store"
@@ -52,6 +54,23 @@ func (s *Shipper) loadDirectory() error {
 		return nil
 	}
 	return s.config.Records.LoadLog(store.AllowFencedReads(context.Background()))
+}
+
+// enforceStagedRevocations is loadDirectory for a search, and lasts until release. A dry run has no log to read,
+// and a search that ignores every copy needs none.
+func (s *Shipper) enforceStagedRevocations(ctx context.Context, search store.CopySearch) (knowsRevocations bool, release func(), err error) {
+	records, release := s.config.Records, func() {}
+	switch {
+	case records == nil || !records.HasRevocationsInLog():
+		return true, release, nil
+	case search.ReadOwnStream == nil || slices.Contains(search.Ignored, "*"):
+		return false, release, nil
+	}
+	if release, err = records.EnforceStagedRevocations(ctx, search.ReadOwnStream); err != nil {
+		return false, nil, api.Errorf(api.CodeFailedPrecondition, "cannot read the revocations in the log of realm %q, so no linked realm is trusted with later events; "+
+			"repeat the request, or pass --ignore-copies '*': %v", s.config.Realm, err)
+	}
+	return true, release, nil
 }
 
 // exchangeWithPeer runs one end of the directory exchange on a peer connection, whose gossip detects its failure.

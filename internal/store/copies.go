@@ -26,6 +26,8 @@ type CopySearch struct {
 	Ignored []string
 	// Sink ends at Mark, and receives the later events of the longest copy. It is nil in a dry run.
 	Sink transfer.Sink
+	// ReadOwnStream reads the own log up to Mark. It is nil unless a restore or recovery has staged that.
+	ReadOwnStream func(context.Context, api.ReadStreamRequest) (api.StreamPage, error)
 	// UseMirrors receives, after Sink is extended, all logs of third realms that the linked realms have.
 	UseMirrors func([]restoreplan.LinkedMirror) error
 	// ObserveClock receives how far the clock of a linked realm is ahead. With NeedsClock, the search awaits one, also of an ignored realm.
@@ -57,7 +59,9 @@ func (p *plannedRestore) searchCopies(ctx context.Context, staging *machine.Stag
 		copies, err = run(ctx, search)
 	} else {
 		err = staging.ExtendOwnLog(func(sink transfer.Sink) (err error) {
-			search.Sink = sink
+			search.Sink, search.ReadOwnStream = sink, func(_ context.Context, request api.ReadStreamRequest) (api.StreamPage, error) {
+				return staging.ReadOwnStream(request)
+			}
 			copies, err = run(ctx, search)
 			return cmp.Or(err, checkCopiesAvailable(p.Logs[0].Name, copies))
 		})

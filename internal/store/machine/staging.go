@@ -141,6 +141,15 @@ func (s *Staging) ExtendOwnLog(fetch func(transfer.Sink) error) error {
 	return s.runStep(s.adoptOwnEnd)
 }
 
+// ReadOwnStream reads a stream of the own log, as far as the sources have supplied that.
+func (s *Staging) ReadOwnStream(request api.ReadStreamRequest) (page api.StreamPage, err error) {
+	err = s.runStep(func() error {
+		page, err = s.machine.own.ReadStream(request, s.ownMark.Position)
+		return err
+	})
+	return page, err
+}
+
 func (s *Staging) adoptOwnEnd() (err error) {
 	s.ownMark, err = s.machine.own.BoundaryAt(s.machine.own.End())
 	s.logs[0].Committed = s.ownMark.Position
