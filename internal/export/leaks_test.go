@@ -124,3 +124,47 @@ func TestInvalidationOfAnExportedConsumerOmitsTheReasonOfAHiddenTaint(t *testing
 	}
 	require.Equal(t, []string{"realm hq has the reason", model.ReplacedReason, model.LostReason}, reasons)
 }
+
+func TestPrefixOfSystemStreamsExportsNoCheckpointPages(t *testing.T) {
+	const pages, roots = "hq/$checkpoint/pages", "hq/$checkpoint"
+	for _, otherPrefix := range []string{"hq/prices/", "hq/build/partition/"} {
+		hq := newOrigin(t, machine.Config{})
+		site := hq.newReceiver(siteConfig, "id")
+		hq.electLeader(otherPrefix)
+		site.catchUp()
+		hq.commitAppends(hq.newAppend(pages, roots))
+		hq.electLeader(otherPrefix, "hq/$")
+		site.catchUp()
+		hq.commitAppends(hq.newAppend(pages, roots))
+		site.catchUp()
+		site.requireExported(roots)
+		site.requireRefused(pages)
+		require.False(t, site.receivedStreams[pages])
+
+		hq.electLeader("hq/")
+		site.catchUp()
+		site.requireExported(pages)
+		emptyNode := hq.newReceiver(siteConfig, "id")
+		emptyNode.catchUp()
+		require.Equal(t, site.readBoundary(), emptyNode.readBoundary())
+	}
+}
+
+func TestCheckpointPagesAreOmittedFromTheFirstSelectionAfterAnUpgrade(t *testing.T) {
+	const pages = "hq/$checkpoint/pages"
+	hq := newOriginWithFormat(t, machine.Config{}, format.V3)
+	site := hq.newReceiver(siteConfig, "id")
+	hq.electLeader("hq/$checkpoint")
+	hq.commitAppends(hq.newAppend(pages))
+	site.catchUp()
+	hq.format = format.V4
+	hq.appendEvents("hq/private/", 1)
+	hq.commitPlans()
+	hq.commitAppends(hq.newAppend(pages))
+	site.catchUp()
+	require.Equal(t, 1, site.countStored(pages), "a stored copy must stay valid, and get no later page")
+	site.requireRefused(pages)
+	emptyNode := hq.newReceiver(siteConfig, "id")
+	emptyNode.catchUp()
+	require.Equal(t, site.readBoundary(), emptyNode.readBoundary())
+}

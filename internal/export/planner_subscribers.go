@@ -13,6 +13,7 @@ import (
 	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/log/eventlog"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
+	"github.com/kolvana/realmlog/internal/replay"
 )
 
 // subscriberState is what a Planner knows about one subscriber.
@@ -158,6 +159,7 @@ func (p *plan) updateScope(state *subscriberState) {
 	if p.own.Format >= format.V3 {
 		state.scope = state.scope.unite(scope{Prefixes: []string{p.own.realm + realmRecordsName}})
 	}
+	state.scope.OmitsPages = p.own.Format >= format.V4 && state.scope.hasStream(p.own.realm+replay.CheckpointPagesSuffix) && !state.scope.hasPrefix(p.own.realm+"/")
 }
 
 // updateNeeds brings state.scope and state.needs up to date.

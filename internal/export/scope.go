@@ -3,12 +3,16 @@ package export
 import (
 	"slices"
 	"strings"
+
+	"github.com/kolvana/realmlog/internal/replay"
 )
 
 // scope is a set of streams.
 type scope struct {
 	Prefixes []string `json:"prefixes,omitempty"`
 	Streams  []string `json:"streams,omitempty"`
+	// OmitsPages excludes the pages of checkpoints, which contain events of every stream. It needs format version 4.
+	OmitsPages bool `json:"omits_pages,omitempty"`
 }
 
 // hasPrefix reports whether s has every stream that starts with name.
@@ -22,7 +26,7 @@ func (s *scope) hasPrefix(name string) bool {
 }
 
 func (s *scope) hasStream(stream string) bool {
-	return s.hasPrefix(stream) || slices.Contains(s.Streams, stream)
+	return (s.hasPrefix(stream) || slices.Contains(s.Streams, stream)) && (!s.OmitsPages || replay.FindRequiredPrefix(stream) == stream)
 }
 
 // overlapsPrefix reports whether a stream of s can start with prefix.
@@ -34,7 +38,7 @@ func (s *scope) overlapsPrefix(prefix string) bool {
 func (s *scope) isEmpty() bool { return len(s.Prefixes)+len(s.Streams) == 0 }
 
 func (s *scope) equals(other *scope) bool {
-	return slices.Equal(s.Prefixes, other.Prefixes) && slices.Equal(s.Streams, other.Streams)
+	return slices.Equal(s.Prefixes, other.Prefixes) && slices.Equal(s.Streams, other.Streams) && s.OmitsPages == other.OmitsPages
 }
 
 // split returns the prefixes and streams of s that other has entirely, and the rest.
@@ -58,7 +62,9 @@ func splitNames(names []string, isInside func(string) bool) (inside, outside []s
 func (s *scope) intersect(other *scope) scope {
 	first, _ := s.split(other)
 	second, _ := other.split(s)
-	return first.unite(second)
+	common := first.unite(second)
+	common.OmitsPages = s.OmitsPages || other.OmitsPages
+	return common
 }
 
 func (s *scope) unite(other scope) scope {

@@ -46,11 +46,13 @@ type selection struct {
 	position   api.Position
 }
 
-// encode wraps a selection in an array for redactsRecords, and in a second one for sendsGrantedOutput. A node of an earlier format version
-// cannot decode that, so it refuses to send a copy that would differ from that of other nodes. The subscriber gets it unwrapped, and may have any version.
+// encode wraps a selection in an array for redactsRecords, and in a second one if it needs format version 4. Three stand for that version without redactsRecords.
+// A node of an earlier format version cannot decode that, so it refuses to send a copy that would differ from that of other nodes. The subscriber gets it unwrapped, and may have any version.
 func (s *selection) encode() []byte {
-	switch {
-	case s.sendsGrantedOutput:
+	switch omitsPages := s.OmitsPages || s.Backfill != nil && s.Backfill.Covered.OmitsPages; {
+	case omitsPages && !s.redactsRecords:
+		return model.Encode([][][]*selection{{{s}}})
+	case omitsPages || s.sendsGrantedOutput:
 		return model.Encode([][]*selection{{s}})
 	case s.redactsRecords:
 		return model.Encode([]*selection{s})
@@ -60,7 +62,7 @@ func (s *selection) encode() []byte {
 
 // unwrapSelection returns the object in a result of selection.encode, and the count of the arrays around it.
 func unwrapSelection(data []byte) (_ []byte, depth int) {
-	for ; depth < 2; depth++ {
+	for ; depth < 3; depth++ {
 		var wrapped []json.RawMessage
 		if json.Unmarshal(data, &wrapped) != nil || len(wrapped) != 1 {
 			break
@@ -102,7 +104,7 @@ func (l *Log) readSelection(name subscriber, version api.Version, limit api.Posi
 	}
 	var depth int
 	stored.Data, depth = unwrapSelection(stored.Data)
-	s.redactsRecords, s.sendsGrantedOutput = depth > 0, depth > 1
+	s.redactsRecords, s.sendsGrantedOutput = depth == 1 || depth == 2, depth == 2
 	return s, decodeRecord(stored, s)
 }
 
