@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -69,8 +70,10 @@ func TestClientRefusesANodeThatOnlyHeadquartersHasRevoked(t *testing.T) {
 		require.NoError(f, err)
 		require.Len(f, saved, 3, "the issuer is revoked under both names of headquarters")
 
-		// The CA's list undoes what a stolen node of headquarters has signed.
+		// The CA's list undoes what a stolen node of headquarters has signed, unless a valid node enforces that.
 		require.NoError(f, f.issuer.Revoke(nil, "hq/hq-1"))
+		require.ErrorIs(f, verify(enrolled), certs.ErrRevoked)
+		require.NoError(f, f.issuer.Revoke(nil, "site-1/a"))
 		require.NoError(f, verify(enrolled))
 	})
 }
@@ -143,4 +146,50 @@ func TestIssuerRevocationFollowsTheLatestRevocationOfItsNodeInTheListOfTheCA(t *
 			require.NoError(f, hq.authority.CheckSigner("site-1", replacement))
 		})
 	}
+}
+
+func TestClientKeepsTheRevocationsOfARevokedSignerThatAnotherNodeHasSentBefore(t *testing.T) {
+	for _, isRelayedBefore := range []bool{false, true} {
+		t.Setenv("STATE_DIRECTORY", t.TempDir())
+		runFleetTest(t, func(f *testFleet) {
+			signer, stolen, relay := f.addNode("hq", "hq-1"), f.addNode("hq", "hq-3"), f.issueCertificate("hq", "hq-2")
+			config, err := client.LoadTLS(client.TLSFiles{CA: filepath.Join(f.certificateDirectory, certs.CAFileName)})
+			require.NoError(f, err)
+			callNode := func(files certs.Files) error {
+				if err := config.VerifyConnection(tls.ConnectionState{PeerCertificates: f.readChain(files)}); err != nil {
+					return err
+				}
+				return published.Save(signer.authority.GetClientRevocations(), f.readChain(files), f.issuer.Roots()[0])
+			}
+			f.revokeName(signer, "hq", "hq-3")
+			require.NoError(f, callNode(signer.files))
+			require.NoError(f, callNode(f.issueCertificate("standby", "hq-1")))
+			if isRelayedBefore {
+				require.NoError(f, callNode(relay))
+			}
+			require.NoError(f, f.issuer.Revoke(nil, "hq/hq-1"))
+			require.NoError(f, callNode(relay))
+			require.Equal(f, isRelayedBefore, errors.Is(callNode(stolen.files), certs.ErrRevoked))
+		})
+	}
+}
+
+func TestStagedRevocationsEndWithTheRestoreAndAreNotSaved(t *testing.T) {
+	runFleetTest(t, func(f *testFleet) {
+		lost, stolen := f.addNode("hq", "hq-2"), f.addNode("site-1", "a")
+		f.revokeName(lost, "site-1", "a")
+		lost.stop()
+		f.advanceTime(0)
+		backup := &testFleet{events: f.listEvents()}
+		f.truncateLog(0)
+
+		empty := f.addNode("hq", "hq-1")
+		release, err := empty.EnforceStagedRevocations(f.Context(), backup.readStream)
+		require.NoError(f, err)
+		f.advanceTime(time.Minute)
+		require.ErrorContains(f, f.checkNode(empty, stolen), "is revoked")
+		release()
+		require.NoError(f, f.checkNode(empty, stolen))
+		require.Empty(f, f.listEvents())
+	})
 }

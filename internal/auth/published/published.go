@@ -1,6 +1,7 @@
 // Package published lets a client learn the revocations of headquarters from any node, and keep them for its user's later processes.
 //
 // Invariant: a record takes effect only for a node whose headquarters has signed it, so a stolen node of a site can forge none.
+// It stays in effect while its signer or another node that enforces it is valid, so retiring the signer undoes nothing.
 package published
 
 import (
@@ -40,11 +41,16 @@ func NewBatch(encoded []byte) Batch {
 type record struct {
 	entry  *pb.Entry
 	signer []*x509.Certificate
+	// relay is the chain of the first node other than the signer that has sent the record while the signer was valid, or nil.
+	relay []*x509.Certificate
 }
 
 // known has the records of this process by their path, which names the root of the signer and their content.
 // So they stay in effect if the state directory is not writable.
 var known sync.Map
+
+// lists has, by the fingerprint of a root, the certs.Revocations of the last CheckPath, which precedes each Save.
+var lists sync.Map
 
 func decodeRecord(encoded *pb.Record, signers []*pb.Signer) (decoded record, err error) {
 	decoded.entry = new(pb.Entry)
@@ -79,6 +85,23 @@ func (r record) isSignedFor(path []*x509.Certificate, roots certs.Roots, list ce
 	return signer.Kind == certs.KindNode && slices.Contains(authorities, signer.Realm)
 }
 
+// isInEffect reports whether r applies to the node with the verified path, although list may revoke its signer.
+func (r record) isInEffect(path []*x509.Certificate, roots certs.Roots, list certs.Revocations) bool {
+	if r.relay != nil {
+		if _, err := roots.Verify(r.relay, list.CheckCertificate); err == nil {
+			list = nil
+		}
+	}
+	return r.isSignedFor(path, roots, list)
+}
+
+// isRelayedBy compares only names, because a node of headquarters has a certificate for each of two realms.
+func (r record) isRelayedBy(sender *x509.Certificate) bool {
+	signer, _ := certs.ParseSubject(r.signer[0])
+	subject, _ := certs.ParseSubject(sender)
+	return subject.Kind == certs.KindNode && subject.Name != signer.Name
+}
+
 func (r record) covers(certificate *x509.Certificate) bool {
 	subject, _ := certs.ParseSubject(certificate)
 	switch revocation := r.entry.GetRevocation(); {
@@ -107,24 +130,37 @@ func Save(batch Batch, chain []*x509.Certificate, root *x509.Certificate) (failu
 	directory, directoryErr := locateDirectory(root)
 	for _, encoded := range decoded.Records {
 		file := filepath.Join(directory, fmt.Sprintf("%.16x.pb", sha256.Sum256(pb.FormatSignedMessage(encoded.Entry, encoded.SigningTime))))
-		if _, isKnown := known.Load(file); isKnown {
+		if saved, isKnown := known.Load(file); isKnown && (saved.(record).relay != nil || !saved.(record).isRelayedBy(chain[0])) {
 			continue
 		}
 		received, err := decodeRecord(encoded, decoded.Signers)
 		if err != nil || !received.isSignedFor(path, roots, nil) {
 			continue
 		}
+		// The thief of a revoked signer may also have the key of a valid node.
+		list, hasList := lists.Load(certs.ComputeFingerprint(root))
+		if hasList && received.isRelayedBy(chain[0]) && received.isSignedFor(path, roots, list.(certs.Revocations)) {
+			received.relay = chain
+		}
 		known.Store(file, received)
 		if directoryErr == nil {
-			failure = errors.Join(failure, writeRecord(file, encoded, decoded.Signers[encoded.SignerIndex]))
+			failure = errors.Join(failure, writeRecord(file, encoded, received.signer, received.relay))
 		}
 	}
 	return errors.Join(failure, directoryErr)
 }
 
-func writeRecord(file string, encoded *pb.Record, signer *pb.Signer) error {
+// writeRecord stores chains as the signers of a batch: that of the signer, and then that of the relay.
+func writeRecord(file string, encoded *pb.Record, chains ...[]*x509.Certificate) error {
+	signers := make([]*pb.Signer, len(chains))
+	for index, chain := range chains {
+		signers[index] = new(pb.Signer)
+		for _, certificate := range chain {
+			signers[index].Certificates = append(signers[index].Certificates, certificate.Raw)
+		}
+	}
 	single := &pb.Record{Entry: encoded.Entry, SigningTime: encoded.SigningTime, Signature: encoded.Signature}
-	content, err := proto.Marshal(&pb.Batch{Signers: []*pb.Signer{signer}, Records: []*pb.Record{single}})
+	content, err := proto.Marshal(&pb.Batch{Signers: signers, Records: []*pb.Record{single}})
 	if err != nil {
 		return err
 	}
@@ -144,6 +180,9 @@ func loadRecords(directory string) {
 		}
 		if content, err := os.ReadFile(file); err == nil && proto.Unmarshal(content, saved) == nil && len(saved.Records) == 1 {
 			if loaded, err := decodeRecord(saved.Records[0], saved.Signers); err == nil {
+				if len(saved.Signers) > 1 {
+					loaded.relay, _ = x509.ParseCertificates(slices.Concat(saved.Signers[1].Certificates...)) // A damaged chain is nil.
+				}
 				known.Store(file, loaded)
 			}
 		}
@@ -151,16 +190,17 @@ func loadRecords(directory string) {
 }
 
 // CheckPath returns an error if a saved record covers a certificate of the verified path. A record
-// whose signer is in list has no effect, so the CA's list undoes what a stolen node of headquarters has signed.
+// whose signer and relay are in list has no effect, so the CA's list undoes what a stolen node of headquarters has signed.
 func CheckPath(path []*x509.Certificate, roots certs.Roots, list certs.Revocations) error {
 	for _, root := range roots {
+		lists.Store(certs.ComputeFingerprint(root), list)
 		if directory, err := locateDirectory(root); err == nil {
 			loadRecords(directory)
 		}
 	}
 	for _, value := range known.Range {
 		saved := value.(record)
-		if index := slices.IndexFunc(path, saved.covers); index >= 0 && saved.isSignedFor(path, roots, list) {
+		if index := slices.IndexFunc(path, saved.covers); index >= 0 && saved.isInEffect(path, roots, list) {
 			return certs.NewRevokedError(path[index])
 		}
 	}
