@@ -18,6 +18,22 @@ type TLSFiles struct {
 	Certificate, Key string
 	// KeyPEM, unless it is empty, is the private key. Key is then not read.
 	KeyPEM string
+	// NodeRealm, unless it is empty, is the only realm whose nodes are accepted. Sites may share addresses, so set it with a token or password.
+	// With a Certificate, an enrolled node must be of that realm anyway.
+	NodeRealm string
+}
+
+// checkNodeRealm takes the verified path of a node, and the realm of f.Certificate or "".
+func (f TLSFiles) checkNodeRealm(path []*x509.Certificate, ownRealm string) error {
+	expected := f.NodeRealm
+	// The root also issues the certificates of headquarters, whose clients are valid in both data centres.
+	if issuer, _ := certs.ParseSubject(path[min(1, len(path)-1)]); expected == "" && issuer.Kind == certs.KindIssuer {
+		expected = ownRealm
+	}
+	if node, _ := certs.ParseSubject(path[0]); expected != "" && node.Realm != expected {
+		return fmt.Errorf("node %q belongs to realm %q, but the credentials are for realm %q", node.Name, node.Realm, expected)
+	}
+	return nil
 }
 
 func (f TLSFiles) loadKeyPair() (tls.Certificate, error) {
@@ -43,7 +59,7 @@ func reloadRoots(config *tls.Config) *tls.Config {
 	return config
 }
 
-// LoadTLS returns the Config.TLS that the commands use. It refuses a revoked node before any credential is sent.
+// LoadTLS returns the Config.TLS that the commands use. It refuses a revoked node, and one of another realm, before any credential is sent.
 //
 // Each handshake reads the files again, so neither a revocation, a renewal nor a rotation of the CA needs a restart.
 // A list with entries is saved in $STATE_DIRECTORY or $XDG_STATE_HOME/realmlog, by default in ~/.local/state/realmlog,
@@ -54,9 +70,14 @@ func LoadTLS(files TLSFiles) (*tls.Config, error) {
 	if err != nil {
 		return nil, err
 	}
+	var ownRealm string
 	// VerifyConnection decides about path lengths.
 	config := &tls.Config{RootCAs: roots.RemovePathLimits().NewPool(), VerifyConnection: func(state tls.ConnectionState) error {
-		if err := verifyNode(trust, state.PeerCertificates); err != nil {
+		path, err := verifyNode(trust, state.PeerCertificates)
+		if err == nil {
+			err = files.checkNodeRealm(path, ownRealm)
+		}
+		if err != nil {
 			return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
 		}
 		return nil
@@ -76,20 +97,24 @@ func LoadTLS(files TLSFiles) (*tls.Config, error) {
 		}
 		return &pair, nil
 	}
-	if _, err := config.GetClientCertificate(nil); err != nil {
+	pair, err := config.GetClientCertificate(nil)
+	if err != nil {
 		return nil, err
+	}
+	if own, err := x509.ParseCertificate(pair.Certificate[0]); err == nil {
+		subject, _ := certs.ParseSubject(own) // Nodes refuse a certificate without one.
+		ownRealm = subject.Realm
 	}
 	return config, nil
 }
 
-func verifyNode(trust *certs.SeenRevocations, chain []*x509.Certificate) error {
+func verifyNode(trust *certs.SeenRevocations, chain []*x509.Certificate) (path []*x509.Certificate, _ error) {
 	roots, revocations, err := trust.Load()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	path, err := roots.Verify(chain, revocations.CheckCertificate)
-	if err != nil {
-		return err
+	if path, err = roots.Verify(chain, revocations.CheckCertificate); err != nil {
+		return nil, err
 	}
-	return published.CheckPath(path, roots, revocations)
+	return path, published.CheckPath(path, roots, revocations)
 }

@@ -40,7 +40,7 @@ A certificate stays unbound if the command finds no such entry. Refusing it woul
   The file and the certificate are identical in both, and the node must accept in the first and refuse in the second. Only refusing every unbound certificate would tell them apart, which ends the logins of all files that were written by hand.
 - **A user of the same name in a realm's own file.** `user remove` at headquarters now says that it stays. A removal that ended it was not built: the file has precedence so that a site keeps its own users,
   and `user add` followed by `user remove` would delete an unrelated `admin` at every site. Naming the affected sites needs a report of their user names over the link.
-- **Another site at the same address.** A client has the CA and an address, and both nodes are valid for those. A fix needs the expected realm in the configuration of every client; it was not attempted.
+- **Another site at the same address.** A client has the CA and an address, and both nodes are valid for those. A certificate or `--node-realm` now [names the realm](bug-client-accepts-other-site.md). Without either, nothing does.
 - **Third-party clients** check no list, and a node cannot make them: the stolen node is the only party that they talk to.
 - **A time variable in an input of another realm** grants names such as `20270115`, which is a valid day. Nothing in the name tells it from a serial number.
 

@@ -26,7 +26,7 @@ func hasRealmFlag(command *cobra.Command) bool {
 
 // rejectCredentialFlags refuses flags that a command would ignore because it edits only local files.
 func rejectCredentialFlags(command *cobra.Command) error {
-	for _, name := range []string{"endpoint", "via", "no-discovery", "ca", "cert", "key", "token-file", "user", "password-file"} {
+	for _, name := range []string{"endpoint", "via", "no-discovery", "ca", "node-realm", "cert", "key", "token-file", "user", "password-file"} {
 		if command.Flags().Changed(name) {
 			return newUsageError(command, "--%s applies only to commands that connect to a realm as a client, but this one edits a local file", name)
 		}

@@ -18,6 +18,7 @@ import (
 // addCredentialFlags defines no flag for a secret itself, because other users can read a process's arguments.
 func addCredentialFlags(flags *pflag.FlagSet) {
 	flags.String("ca", "", "CA certificate `file`, which enables TLS ($REALMLOG_CA)")
+	flags.String("node-realm", "", "send credentials only to nodes of this `realm` ($REALMLOG_NODE_REALM)")
 	flags.String("cert", "", "client certificate `file` ($REALMLOG_CERT)")
 	flags.String("key", "", "private key `file` ($REALMLOG_KEY; default: --cert with the extension .key)")
 	flags.String("token-file", "", "`file` with a token ($REALMLOG_TOKEN_FILE, or the token in $REALMLOG_TOKEN)")
@@ -51,8 +52,9 @@ func readLogin(command *cobra.Command) login.Settings {
 	}
 	defaults, _ := command.Context().Value(defaultLoginKey{}).(login.Settings)
 	return login.Settings{
-		CA:       cmp.Or(readFlag("ca"), environment.CA, defaults.CA),
-		Identity: cmp.Or(identity, environment.Identity, defaults.Identity),
+		CA:        cmp.Or(readFlag("ca"), environment.CA, defaults.CA),
+		NodeRealm: cmp.Or(readFlag("node-realm"), environment.NodeRealm, defaults.NodeRealm),
+		Identity:  cmp.Or(identity, environment.Identity, defaults.Identity),
 	}
 }
 
@@ -79,6 +81,7 @@ func exportJobLogin(worker login.Settings, jobCertificate string) (names []strin
 	if err != nil {
 		return nil, fmt.Errorf("--job-cert: %w", err)
 	}
+	job.NodeRealm = worker.NodeRealm
 	for name, value := range job.MapVariables() {
 		if *value == "" {
 			err = errors.Join(err, os.Unsetenv(name))

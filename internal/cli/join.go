@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"crypto"
@@ -43,11 +44,11 @@ type joinFlags struct {
 func newJoinCommand() *cobra.Command {
 	var j joinFlags
 	command := &cobra.Command{
-		Use:   "join --token TOKEN [--worker [-- WORKER_FLAGS]]",
+		Use:   "join --token - [--worker [-- WORKER_FLAGS]]",
 		Short: "Enroll this machine in a site, and run its node or worker",
 		Long: "Enroll this machine in a site with a token of `realmlog site invite`, and run its node or worker.\n" +
 			"A machine that has enrolled needs only --dir, also while its site is cut off.",
-		Example: "  realmlog join --token rlj_... --systemd\n  realmlog join --token rlj_... --systemd --worker -- --slots 4 --label gpu",
+		Example: "  realmlog join --token - --systemd < token.txt\n  realmlog join --token - --systemd --worker -- --slots 4 --label gpu < token.txt",
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if len(arguments) > 0 && (command.ArgsLenAtDash() != 0 || !j.isWorker) {
 				return newUsageError(command, "unexpected argument %q; only a --worker takes flags after --", arguments[0])
@@ -57,7 +58,7 @@ func newJoinCommand() *cobra.Command {
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&j.token, "token", "", "`token` of `realmlog site invite`")
+	flags.StringVar(&j.token, "token", "", "`token` of `realmlog site invite`, or - to read it from standard input, where other users cannot see it")
 	flags.BoolVar(&j.isWorker, "worker", false, "join as a worker instead of a node")
 	flags.BoolVar(&j.usesSystemd, "systemd", false, "enable and start the unit "+unitPrefix+"node or "+unitPrefix+"worker instead of running in the foreground")
 	flags.StringVar(&j.directory, "dir", "", "`directory` for the machine's certificates and data (default: "+nodeDirectory+", or "+workerDirectory+")")
@@ -103,6 +104,13 @@ func (j *joinFlags) resolveDefaults(command *cobra.Command) error {
 func (j *joinFlags) run(command *cobra.Command) error {
 	if err := j.resolveDefaults(command); err != nil {
 		return err
+	}
+	if j.token == "-" {
+		// One line ends the input, so the token can be pasted into a terminal.
+		line, err := bufio.NewReader(command.InOrStdin()).ReadString('\n')
+		if j.token = strings.TrimSpace(line); j.token == "" {
+			return errors.Join(errors.New("--token - found no token in the first line of standard input"), err)
+		}
 	}
 	if err := prepareMachineDirectory(j.directory); err != nil {
 		return err

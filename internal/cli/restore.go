@@ -159,6 +159,8 @@ func (r *restoration) uploadBackup(ctx context.Context, request api.RestoreReque
 
 func (r *restoration) restoreFromMirror(ctx context.Context, state api.RestoreTarget) (api.Incarnation, error) {
 	settings := readLogin(r.command)
+	// That is the realm of --endpoint.
+	settings.NodeRealm = ""
 	if certificate, _ := r.command.Flags().GetString("mirror-cert"); certificate != "" {
 		settings.Identity = login.Identity{Certificate: certificate}
 	}

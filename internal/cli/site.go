@@ -36,7 +36,7 @@ func newSiteInviteCommand() *cobra.Command {
 			}
 			return callAndPrint(command, "", (*client.Client).InviteSite, request, func(output io.Writer, invitation api.Invitation) {
 				fmt.Fprintln(output, invitation.Token)
-				fmt.Fprintf(command.ErrOrStderr(), "Until %s, this token admits %d nodes and %d workers to realm %s. On each machine, run:\n  realmlog join --token TOKEN [--worker]\n",
+				fmt.Fprintf(command.ErrOrStderr(), "Until %s, this token admits %d nodes and %d workers to realm %s. On each machine, run this and enter the token:\n  realmlog join --token - [--worker]\n",
 					formatTime(invitation.Expires), invitation.Nodes, invitation.Workers, invitation.Realm)
 			})
 		},

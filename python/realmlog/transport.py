@@ -19,6 +19,7 @@ from typing import Any, Self, TypeVar
 from .answers import decode_answer
 from .errors import Error, create_error
 from .events import JSONObject, list_texts
+from .node_realm import check_node_realm, read_realm
 from .revocations import RevocationList
 
 CONNECT_TIMEOUT_SECONDS = 3.0
@@ -44,6 +45,7 @@ class Credentials:
     token: str | None = field(default=None, repr=False)
     user: str | None = None
     password: str | None = field(default=None, repr=False)
+    node_realm: str | None = None
 
     @classmethod
     def from_environment(cls) -> Self:
@@ -63,21 +65,25 @@ class Credentials:
             token=read_secret("TOKEN"),
             user=read_variable("USER"),
             password=read_secret("PASSWORD"),
+            node_realm=read_variable("NODE_REALM"),
         )
 
     def create_tls_context(self) -> ssl.SSLContext:
         context = ssl.create_default_context(cafile=self.ca)
-        if self.ca:
-            revocations = RevocationList(Path(self.ca).with_name("revoked.crl"))
-
-            class CheckedSocket(ssl.SSLSocket):
-                def do_handshake(self, block: bool = False) -> None:
-                    super().do_handshake(block)
-                    revocations.check_connection(self)
-
-            context.sslsocket_class = CheckedSocket
+        revocations = RevocationList(Path(self.ca).with_name("revoked.crl")) if self.ca else None
+        node_realm, own_realm = self.node_realm, None
         if self.certificate:
             context.load_cert_chain(self.certificate, self.key or Path(self.certificate).with_suffix(".key"))
+            own_realm = read_realm(Path(self.certificate))
+
+        class CheckedSocket(ssl.SSLSocket):
+            def do_handshake(self, block: bool = False) -> None:
+                super().do_handshake(block)
+                if revocations:
+                    revocations.check_connection(self)
+                check_node_realm(self, node_realm, own_realm)
+
+        context.sslsocket_class = CheckedSocket
         return context
 
     def format_headers(self) -> dict[str, str]:

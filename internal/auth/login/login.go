@@ -31,13 +31,15 @@ type Identity struct {
 type Settings struct {
 	// CA is the path of the certificate that signed those of the nodes. Its revocation list must be beside it.
 	CA string
+	// NodeRealm is client.TLSFiles.NodeRealm.
+	NodeRealm string
 	Identity
 }
 
 // MapVariables returns the fields of s by the name of their environment variable.
 func (s *Settings) MapVariables() map[string]*string {
 	return map[string]*string{
-		"REALMLOG_CA": &s.CA, "REALMLOG_CERT": &s.Certificate, "REALMLOG_KEY": &s.Key,
+		"REALMLOG_CA": &s.CA, "REALMLOG_NODE_REALM": &s.NodeRealm, "REALMLOG_CERT": &s.Certificate, "REALMLOG_KEY": &s.Key,
 		"REALMLOG_TOKEN": &s.Token, "REALMLOG_TOKEN_FILE": &s.TokenFile,
 		"REALMLOG_USER": &s.User, "REALMLOG_PASSWORD": &s.Password, "REALMLOG_PASSWORD_FILE": &s.PasswordFile,
 	}
@@ -70,6 +72,8 @@ func (s *Settings) validate() error {
 		return errors.New("--user must be combined with --password-file or REALMLOG_PASSWORD")
 	case s.Key != "" && s.Certificate == "":
 		return errors.New("--key must be combined with --cert")
+	case s.NodeRealm != "" && s.CA == "":
+		return errors.New("--node-realm is checked only over TLS; pass --ca or set REALMLOG_CA")
 	case methodCount > 0 && s.CA == "":
 		return errors.New("credentials are sent only over TLS; pass --ca or set REALMLOG_CA")
 	}
@@ -94,7 +98,7 @@ func Load(settings Settings) (loaded Credentials, err error) {
 	if loaded.password, err = resolveSecret(settings.Password, settings.PasswordFile); err != nil {
 		return loaded, err
 	}
-	files := client.TLSFiles{CA: settings.CA, Certificate: settings.Certificate, KeyPEM: settings.KeyPEM}
+	files := client.TLSFiles{CA: settings.CA, Certificate: settings.Certificate, KeyPEM: settings.KeyPEM, NodeRealm: settings.NodeRealm}
 	if files.Certificate != "" {
 		files.Key = settings.ResolveKey()
 	}
