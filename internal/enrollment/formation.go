@@ -18,9 +18,23 @@ import (
 // CountInitialVoters returns the fewest voters whose majority is also one of nodeCount nodes.
 func CountInitialVoters(nodeCount uint32) int { return int(nodeCount / 2 * 2) }
 
+// countOtherInvitedNodes counts the nodes that the invitations other than used can still admit. It omits
+// an invitation to another restore, and one with which a node that a restore replaces has enrolled.
+func (s *Service) countOtherInvitedNodes(record *site, used *invitation) (count int) {
+	now, revokedAt := s.config.Now(), s.config.Authority.FindRevocationTime(record.Realm, "")
+	for _, other := range record.Invitations {
+		isOpen := other.SecretHash != used.SecretHash && !other.Restore && now.Before(other.Expires) && other.IssueTime.After(revokedAt)
+		isReplaced := used.Restore && record.countNodes(func(node machine) bool { return node.SecretHash == other.SecretHash }) > 0
+		if isOpen && !isReplaced {
+			count += other.Remaining[api.MachineNode]
+		}
+	}
+	return count
+}
+
 // awaitInvitedNodes requires that the first node of used has just taken its place.
-func (s *site) awaitInvitedNodes(used *invitation) {
-	count := uint32(used.Remaining[api.MachineNode] + 1)
+func (s *site) awaitInvitedNodes(used *invitation, otherNodeCount int) {
+	count := uint32(used.Remaining[api.MachineNode] + 1 + otherNodeCount)
 	if s.InitialNodeCount == nil || *s.InitialNodeCount < count {
 		s.InitialNodeCount = &count
 	}

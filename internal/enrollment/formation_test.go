@@ -3,6 +3,7 @@ package enrollment_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -136,4 +137,29 @@ func TestCancellationDoesNotMakeARunningSiteAwaitNodes(t *testing.T) {
 	require.NoError(t, err)
 	require.Nil(t, h.enroll(h.invite(api.InviteRequest{Realm: "site-1", Nodes: 1}), "10.0.1.3").Admission.InitialNodeCount)
 	require.EqualValues(t, 2, h.fetchAdmission(first, &enrollmentpb.SiteRequest{}, nil).GetInitialNodeCount(), "a node only lowers its count")
+}
+
+func TestNewOrRestoredSiteAwaitsTheNodesOfAllItsOpenInvitations(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, h *headquarters) {
+		inviteNodes := func(count int32, isRestore bool) *enrollmentpb.Token {
+			time.Sleep(time.Second)
+			return h.invite(api.InviteRequest{Realm: "site-1", Nodes: count, Restore: isRestore})
+		}
+		inviteNodes(8, false)
+		time.Sleep(day - time.Minute)
+		tokens := []*enrollmentpb.Token{inviteNodes(1, false), inviteNodes(2, false), inviteNodes(2, false)}
+		time.Sleep(time.Minute)
+		require.EqualValues(t, 5, h.enroll(tokens[1], "10.0.1.1").Admission.GetInitialNodeCount())
+		h.enroll(tokens[0], "10.0.1.2")
+		h.enroll(tokens[2], "10.0.1.3")
+
+		// Neither the rest of those invitations nor a repeated one for the restore adds a node.
+		inviteNodes(1, true)
+		inviteNodes(2, false)
+		require.EqualValues(t, 3, h.enroll(inviteNodes(1, true), "10.0.2.1").Admission.GetInitialNodeCount())
+
+		h.invite(api.InviteRequest{Realm: "site-2", Nodes: 3})
+		require.NoError(t, h.revoke("site-2"))
+		require.EqualValues(t, 1, h.enroll(h.invite(api.InviteRequest{Realm: "site-2", Nodes: 1}), "10.0.3.1").Admission.GetInitialNodeCount())
+	})
 }

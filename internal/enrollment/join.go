@@ -74,7 +74,7 @@ func (s *Service) join(ctx context.Context, request *enrollmentpb.JoinRequest) (
 		if err != nil {
 			return nil, err
 		}
-		admitted, err := record.admit(used, call.applicant, nameSuffix)
+		admitted, err := record.admit(used, call.applicant, nameSuffix, s.countOtherInvitedNodes(record, used))
 		if err != nil {
 			return nil, err
 		}
@@ -127,7 +127,7 @@ func (s *Service) describeAdmission(record *site, used *invitation, admitted *ma
 		return nil, newExistingRealmError(record.Realm)
 	case record.Initializer != admitted.Name:
 		record.Initializer = admitted.Name
-		record.awaitInvitedNodes(used)
+		record.awaitInvitedNodes(used, s.countOtherInvitedNodes(record, used))
 	}
 	return record.describeAdmission(admitted, peers, isMirrored), nil
 }

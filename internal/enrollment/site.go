@@ -132,7 +132,7 @@ func (s *site) findInvitation(secretHash string, now time.Time) (*invitation, er
 // admit returns the entry of joining, which it adds unless that has already joined with used.
 // A known key with another invitation keeps its name, so that a machine whose certificate is no longer valid can return.
 // If that invitation replaces it, it may have another address.
-func (s *site) admit(used *invitation, joining applicant, nameSuffix string) (*machine, error) {
+func (s *site) admit(used *invitation, joining applicant, nameSuffix string, otherNodeCount int) (*machine, error) {
 	s.reviveNodes(used)
 	known := s.findMachine(func(candidate machine) bool { return candidate.KeyHash == joining.KeyHash })
 	if known != nil && known.Role == joining.Role && slices.Contains(used.Replace, known.Name) {
@@ -165,7 +165,7 @@ func (s *site) admit(used *invitation, joining applicant, nameSuffix string) (*m
 	if joining.Role == api.MachineNode {
 		if added.AwaitsRestore, used.Restore = used.Restore, false; added.AwaitsRestore {
 			s.Initializer, s.Generation, s.InitialNodeCount, s.NodeCountLimit = "", 0, nil, nil
-			s.awaitInvitedNodes(used)
+			s.awaitInvitedNodes(used, otherNodeCount)
 		}
 		s.displaceNodes(&added)
 	}
