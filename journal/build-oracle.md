@@ -66,4 +66,4 @@ Of 10,200 new seeds, three disagreed. One was a [bug](bug-old-version-fails-late
 - `TestWiderExportsAgreeWithTheOracle`, seed 7001275: a taint of an instance that an earlier failure had read also taints a later failure, which is then repeated.
 - `TestRandomPipelinesAgreeWithTheOracle`, seed 7000460: 20 ms after a resolved fork, a run omits an optional input that is fresh, and requests it.
 
-Of 10,200 further seeds, four disagreed. Three were bugs and are fixed. In seed 8002304 of `TestRandomPipelinesAgreeWithTheOracle`, 50 ms after a resolved fork, a want has no flag although its instance omits an optional input that is built. Its cause is not known.
+Of 10,200 further seeds, four disagreed. Three were bugs and are fixed. In seed 8002304 of `TestRandomPipelinesAgreeWithTheOracle`, 50 ms after a resolved fork, a want has no flag although its instance omits an optional input that is built. Its [cause](bug-omitted-input-behind-mirror.md) was found later.

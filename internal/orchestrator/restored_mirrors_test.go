@@ -68,3 +68,29 @@ func TestRestoredRealmWaitsForTheRealmsThatItMirrored(t *testing.T) {
 		hq.awaitWant(id, api.WantSatisfied)
 	})
 }
+
+func TestWantIsUnconfirmedWhileTheMirrorOfAnOmittedInputIsBehind(t *testing.T) {
+	runWithRestorableFleet(t, func(t *testing.T, fleet *restorableFleet, hq, site *testRealm) {
+		prefix := buildtest.NewStore(t, "hq", time.Now)
+		report := newSiteJob("report/{n}")
+		report.OptionalInputs, report.OptionalAfter = []string{"@hq/source"}, api.Duration(time.Minute)
+		hq.applyJobs(newJob("source"), report)
+		site.build("site/report/1")
+		prefix.Restore(t, hq.store.CreateBackup())
+		call(t, hq.CreateTaint, api.CreateTaintRequest{Partition: "hq/source"})
+		site.requireIdle()
+
+		fleet.isShipping.Store(false)
+		fleet.restoreRealm(site, site.store.CreateBackup())
+		site.store.UpdateMirror(t, prefix)
+		want := site.build("site/report/2")
+		require.Equal(t, []string{"hq/source"}, site.getPartition("site/report/2").OmittedInputs)
+		require.True(t, want.Unconfirmed, "the site has seen hq/source built")
+
+		fleet.isShipping.Store(true)
+		site.requireIdle()
+		want = site.build("site/report/2")
+		require.False(t, want.Unconfirmed || want.Stale, want.Message)
+		require.Empty(t, site.getPartition("site/report/2").OmittedInputs)
+	})
+}

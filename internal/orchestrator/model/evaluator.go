@@ -2,7 +2,6 @@ package model
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 
 	"github.com/kolvana/realmlog/api"
@@ -178,7 +177,7 @@ func (e *Evaluator) computeVerdict(node *partitionNode, key verdictKey) (*Verdic
 	verdict.NeedsConfirmation = realm != e.facts.Realm && e.hasUnknownCauses(node, history.built)
 	if IsNotExported(node.readErr) {
 		verdict.HiddenRealms = []string{realm}
-		_, verdict.HasUnmirroredInput = errors.AsType[mirrorBehindError](node.readErr)
+		verdict.HasUnmirroredInput = isMirrorBehindError(node.readErr)
 	}
 	if err := e.addOpenTaint(verdict, node, runID, history.built); err != nil {
 		return nil, err
@@ -380,9 +379,12 @@ func (e *Evaluator) addArrivals(verdict *Verdict, node *partitionNode, trace Par
 		if err != nil {
 			return err
 		}
-		if hasArrived {
+		switch input := e.nodes[name]; {
+		case hasArrived:
 			arrived = append(arrived, name)
-		} else if input := e.nodes[name]; input.head.IsFinalFailure() && input.instance.RunID != "" {
+		case isMirrorBehindError(input.readErr):
+			verdict.HasUnmirroredOmission = true
+		case input.head.IsFinalFailure() && input.instance.RunID != "":
 			verdict.HasWithdrawnInput = true
 		}
 	}

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"errors"
 	"maps"
 	"slices"
 
@@ -66,6 +67,11 @@ func (r Reader) SkipOutdatedPartitions(imports map[string]ImportCursor, topology
 type mirrorBehindError struct{ error }
 
 func (e mirrorBehindError) Unwrap() error { return e.error }
+
+func isMirrorBehindError(err error) bool {
+	_, found := errors.AsType[mirrorBehindError](err)
+	return found
+}
 
 // isMirrorBehind reports whether the mirror lacks the event of imported, and does not show that its origin has lost that event.
 func (r Reader) isMirrorBehind(imported ImportCursor, mirror api.MirrorStatus) (bool, error) {

@@ -38,6 +38,8 @@ type Verdict struct {
 	HiddenRealms []string
 	// HasUnmirroredInput is true if the mirror of one of them has yet to receive that instance, as after a restore of the local realm.
 	HasUnmirroredInput bool
+	// HasUnmirroredOmission is true if the mirror of an omitted input in the lineage is behind, so that input may be built.
+	HasUnmirroredOmission bool
 	// NeedsConfirmation is true if only another realm can evaluate an instance in the lineage: that realm is upstream, the job has
 	// sources or is unknown here, its records or marks are not exported, or it has an input of a third realm, whose taint can be pending.
 	NeedsConfirmation bool
@@ -76,6 +78,7 @@ func (v *Verdict) addInput(realm, consumer string, input api.Instance, verdict *
 	v.HiddenRealms = uniteNames(v.HiddenRealms, verdict.HiddenRealms)
 	v.SourceJobs = uniteNames(v.SourceJobs, verdict.SourceJobs)
 	v.HasUnmirroredInput = v.HasUnmirroredInput || verdict.HasUnmirroredInput
+	v.HasUnmirroredOmission = v.HasUnmirroredOmission || verdict.HasUnmirroredOmission
 	v.NeedsConfirmation = v.NeedsConfirmation || verdict.NeedsConfirmation
 	v.HasWithdrawnInput = v.HasWithdrawnInput || verdict.HasWithdrawnInput
 	v.HasUndeliveredInput = v.HasUndeliveredInput || verdict.hasUndeliveredSuccessor

@@ -207,7 +207,7 @@ func (s *wantScheduler) describeSuccess(want *model.Want, status *model.Status, 
 	realm, _ := s.lineage.FindUnconfirmedTaint(status.Verdict)
 	outcome.Unconfirmed = realm != "" || status.HasUnmirroredInput || !isStale && isIncomplete && len(status.HiddenRealms) > 0
 	outcome.Stale = outcome.Stale || confirmed.isStale || status.HasWithdrawnInput
-	outcome.Unconfirmed = outcome.Unconfirmed || confirmed.isUnconfirmed || status.HasLaggingSource
+	outcome.Unconfirmed = outcome.Unconfirmed || confirmed.isUnconfirmed || status.HasLaggingSource || status.HasUnmirroredOmission
 	switch {
 	case outcome.Stale && isImported:
 		// The reason can name a stream or a partition that the requester may not know.
@@ -220,6 +220,8 @@ func (s *wantScheduler) describeSuccess(want *model.Want, status *model.Status, 
 		outcome.Message = "the instance is stale: it lacks an optional input that was built, and whose rebuild has failed"
 	case status.HasLaggingSource:
 		outcome.Message = "a realm among the sources in its lineage is cut off or catching up, so the instance may lack its events"
+	case status.HasUnmirroredOmission:
+		outcome.Message = "its lineage omits an optional input that may be built, because the mirror of that input is incomplete"
 	case outcome.Unconfirmed:
 		outcome.Message = "another realm has not confirmed that no taint or late event reaches its part of the lineage"
 	}

@@ -41,6 +41,11 @@ func TestSearchOfTwoDeletedSourcesBecomesIdle(t *testing.T) {
 	runFleet(t, 8001982, (*fleet).runRandomPipeline)
 }
 
+// In this seed, a resolved fork shortens a mirror to before an imported taint, which hides an optional input that is built.
+func TestWantHasAFlagWhileAResolvedForkHidesAnOmittedInput(t *testing.T) {
+	require.Positive(t, runFleet(t, 8002304, (*fleet).runRandomPipeline).counts["resolved_forks"])
+}
+
 func TestOneSeedGivesOneTrace(t *testing.T) {
 	simulation.RunSeeds(t, 20, func(t *testing.T, seed uint64) {
 		first, second := runFleet(t, seed, (*fleet).runRandomPipeline), runFleet(t, seed, (*fleet).runRandomPipeline)
