@@ -10,4 +10,9 @@
 
 **Test.** `TestLaggingMirrorIsReadAfterARestoreToBeforeAnother`, which was a known issue.
 
-**Cost.** One event. The partitions stay hidden until the mirror has been complete once.
+**Cost.** One event.
+
+**A second fix.** The partitions still stayed hidden until the mirror had been complete once, because a count and a time cannot tell an ancestor of the imported history from a sibling.
+From format version 4 the cursor lists the IDs of its lineage, 17 bytes for each history. A mirror in any other history is read at once, if its origin is in contact and shows no fork.
+Without that condition, a restore of the local realm that brings back an abandoned history would read tainted instances. The first fix remains for earlier cursors.
+The tests are `TestIncompleteMirrorIsReadAfterARestoreToBeforeAnother` and `TestRunReadsAnIncompleteMirrorOfAHistoryThatHasLostItsInvalidations`.

@@ -7,15 +7,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/orchestrator/buildtest"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
 
 func TestRestoredRealmReadsNoInstanceWhoseTaintItHasImported(t *testing.T) {
 	runWithRestorableFleet(t, func(t *testing.T, fleet *restorableFleet, hq, site *testRealm) {
-		prefix := buildtest.NewStore(t, "hq", time.Now)
 		hq.applyJobs(newJob("source"), newSiteJob("report/{n}", "@hq/source"))
 		site.build("site/report/1")
-		prefix.Restore(t, hq.store.CreateBackup())
+		prefix := hq.store.Clone(t)
 		call(t, hq.CreateTaint, api.CreateTaintRequest{Partition: "hq/source"})
 		site.requireIdle()
 
@@ -71,12 +70,11 @@ func TestRestoredRealmWaitsForTheRealmsThatItMirrored(t *testing.T) {
 
 func TestWantIsUnconfirmedWhileTheMirrorOfAnOmittedInputIsBehind(t *testing.T) {
 	runWithRestorableFleet(t, func(t *testing.T, fleet *restorableFleet, hq, site *testRealm) {
-		prefix := buildtest.NewStore(t, "hq", time.Now)
 		report := newSiteJob("report/{n}")
 		report.OptionalInputs, report.OptionalAfter = []string{"@hq/source"}, api.Duration(time.Minute)
 		hq.applyJobs(newJob("source"), report)
 		site.build("site/report/1")
-		prefix.Restore(t, hq.store.CreateBackup())
+		prefix := hq.store.Clone(t)
 		call(t, hq.CreateTaint, api.CreateTaintRequest{Partition: "hq/source"})
 		site.requireIdle()
 
@@ -92,5 +90,28 @@ func TestWantIsUnconfirmedWhileTheMirrorOfAnOmittedInputIsBehind(t *testing.T) {
 		want = site.build("site/report/2")
 		require.False(t, want.Unconfirmed || want.Stale, want.Message)
 		require.Empty(t, site.getPartition("site/report/2").OmittedInputs)
+	})
+}
+
+// The history of the origin after its restore starts before the lost taint, and has no more restores than the lost one.
+func TestRunReadsAnIncompleteMirrorOfAHistoryThatHasLostItsInvalidations(t *testing.T) {
+	runWithRestorableFleet(t, func(t *testing.T, fleet *restorableFleet, hq, site *testRealm) {
+		hq.applyJobs(newJob("source"), newSiteJob("report/{n}", "@hq/source"))
+		kept := hq.build("hq/source")
+		site.build("site/report/1")
+		backup := hq.store.CreateBackup()
+		call(t, hq.CreateTaint, api.CreateTaintRequest{Partition: "hq/source"})
+		site.requireIdle()
+
+		fleet.isShipping.Store(false)
+		fleet.restoreRealm(hq, backup)
+		site.store.UpdateMirror(t, hq.store)
+		hq.appendJSON("want/unshipped", model.TypeWantCreated, `{"partition":"hq/source"}`)
+		advanceTime(time.Second)
+		id := site.createWant("site/report/2")
+		advanceTime(time.Minute)
+		require.Equal(t, api.WantSatisfied, site.getWant(id).State)
+		require.Equal(t, kept.RunID, site.getPartition("site/report/2").Inputs[0].RunID)
+		fleet.isShipping.Store(true)
 	})
 }

@@ -68,6 +68,13 @@ func (s *Store) Restore(t testing.TB, backup Backup) {
 	s.RemoveMirrors(t)
 }
 
+// Clone returns a store with the own log of s so far, in the same history.
+func (s *Store) Clone(t testing.TB) *Store {
+	clone := &Store{Realm: s.Realm, Now: s.Now, realmID: s.realmID, bootstrappedAt: s.bootstrappedAt, appends: s.CreateBackup()}
+	clone.RemoveMirrors(t)
+	return clone
+}
+
 // RemoveMirrors lets AddMirror stand in for the resolution of a fork. Nothing may use the store meanwhile.
 func (s *Store) RemoveMirrors(t testing.TB) {
 	stateMachine, err := machine.Open(machine.Config{FS: vfs.NewMemory(), Directory: "/store", Realm: s.Realm, RetentionPolicy: model.RetentionPolicy{}})

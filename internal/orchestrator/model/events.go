@@ -474,6 +474,8 @@ type ImportCursor struct {
 	EventID string `json:"event_id,omitempty"`
 	// HistoryCount is the count of events that HistoryStream had in History, or 0 if that is unknown.
 	HistoryCount int64 `json:"history_count,omitempty"`
+	// Lineage is the result of Reader.ReadLineage for History. Only a cursor of an InvalidationStream has it, from format version 4.
+	Lineage string `json:"lineage,omitempty"`
 }
 
 // Equal reports whether both cursors name the same event in the same history.

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/log/history"
 )
 
 // A realm that is restored without its mirrors keeps its import cursors, and copies the other realms' logs from their start.
@@ -33,6 +35,22 @@ func (r Reader) ReadImportCursor(stream string, version api.Version) (api.Event,
 	}
 	return page.Events[0], new(NewImportCursor(page.Events[0], page.History)), nil
 }
+
+// ReadLineage returns the IDs of the histories in the mirror of origin, separated by spaces, or "" if one is unreadable.
+func (r Reader) ReadLineage(origin string) (string, error) {
+	var ids []string
+	err := r.VisitEvents(HistoryStream(origin), 0, func(event api.Event) (bool, error) {
+		ids = append(ids, formatHistoryID(event.ID))
+		return true, nil
+	})
+	if err != nil {
+		return "", ignoreUnreadable(IgnoreDeleted(err))
+	}
+	return strings.Join(ids, " "), nil
+}
+
+// formatHistoryID returns the ID of the history that starts with the event realmEventID of a HistoryStream.
+func formatHistoryID(realmEventID string) string { return history.DeriveID(realmEventID).String() }
 
 // SkipOutdatedPartitions returns a Reader that never shows an instance as built after its taint has been imported: the cursor
 // in imports is past that taint, so nothing would correct a consumer. While a mirror is that far behind, its partitions
@@ -83,6 +101,11 @@ func (r Reader) isMirrorBehind(imported ImportCursor, mirror api.MirrorStatus) (
 	if history == nil || history.History == imported.History {
 		return err == nil, err
 	}
+	followsOrigin := mirror.LastContact != nil && mirror.Fork == ""
+	if followsOrigin && imported.Lineage != "" && !slices.Contains(strings.Fields(imported.Lineage), formatHistoryID(history.EventID)) {
+		// The origin has a history that the imported one does not continue, so the mirror never reaches that event.
+		return false, nil
+	}
 	if imported.HistoryCount > 0 && int64(history.Version)+1 > imported.HistoryCount {
 		// A mirror that has yet to reach the imported history does not have more restores than that.
 		return false, nil
@@ -93,7 +116,7 @@ func (r Reader) isMirrorBehind(imported ImportCursor, mirror api.MirrorStatus) (
 }
 
 // SupersedeCursor returns imported with a HistoryCount from which isMirrorBehind concludes that its event is lost, however far the
-// mirror lags later. It returns nil unless mirror is complete, lacks that event, and has no more restores than the imported history.
+// mirror lags later and without a Lineage. It returns nil unless mirror is complete, lacks that event, and has no more restores than the imported history.
 func (r Reader) SupersedeCursor(imported ImportCursor, mirror api.MirrorStatus) (*ImportCursor, error) {
 	if mirror.LastContact == nil || mirror.Position < mirror.SourcePosition {
 		return nil, nil

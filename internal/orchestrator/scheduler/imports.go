@@ -250,6 +250,11 @@ func (s *importScheduler) importEvents(key model.Key, page api.StreamPage, impor
 	}
 	if history != nil && history.History == cursor.History {
 		cursor.HistoryCount = int64(history.Version) + 1
+		if cursor.Stream == model.InvalidationStream(key.Name) && s.topology.FormatVersion >= format.V4 {
+			if cursor.Lineage, err = s.environment.Reader.ReadLineage(key.Name); err != nil {
+				return err
+			}
+		}
 	}
 	batch.RecordImport(cursor)
 	return pendingErr
