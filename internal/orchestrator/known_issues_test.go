@@ -51,17 +51,3 @@ func TestKnownIssueConsumerFinishesUnderContinuousLateEventsOfARealmAtFormatVers
 		knownissue.ExpectFailure(t, hq.getWant(wantID).State == api.WantSatisfied, "that realm announces each late event as a taint, which cancels the run of the consumer")
 	})
 }
-
-func TestKnownIssueReportThatPrecedesANewSiteIsStale(t *testing.T) {
-	runWithHeadquarters(t, func(t *testing.T, hq, _ *testRealm, _ *atomic.Bool) {
-		hq.applyJobs(newSiteJob("forecast"), newJob("report", "@site*/forecast"))
-		advanceTime(time.Second)
-		first := hq.build("hq/report")
-		added := startRealm(t, "site-2")
-		added.startWorker("w", 1)
-		linkRealms(hq, added)
-		advanceTime(time.Minute)
-		second := hq.build("hq/report")
-		knownissue.ExpectFailure(t, second.Stale || second.RunID != first.RunID, "nothing says from which partition on a new site belongs to a report")
-	})
-}

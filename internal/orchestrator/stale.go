@@ -63,6 +63,10 @@ func (q *query) loadEvaluator(owner string) (*model.Evaluator, error) {
 	facts := *q.facts
 	facts.LacksOutput, facts.Upstreams = q.config.LacksOutput, q.config.Upstreams
 	facts.ReadUndoneRetirements = sync.OnceValues(q.readUndoneRetirements)
+	facts.ListActiveRealms = sync.OnceValues(func() ([]string, error) {
+		topology, err := q.readTopology()
+		return topology.ListActiveRealms(), err
+	})
 	facts.FindImport = func(stream string) (cursor model.ImportCursor, err error) {
 		err = q.withState(q.config.Realm, func(state *model.State) { cursor = state.Imports[stream] })
 		return cursor, err

@@ -18,6 +18,8 @@ type Facts struct {
 	MayHaveMark func(name string) bool
 	// ReadUndoneRetirements returns the result of Retirements.SelectUndone.
 	ReadUndoneRetirements func() (Retirements, error)
+	// ListActiveRealms returns the result of Topology.ListActiveRealms.
+	ListActiveRealms func() ([]string, error)
 	// FindImport returns the entry of State.Imports for a stream, or the zero value.
 	FindImport func(stream string) (ImportCursor, error)
 	// FindLateEvent describes a source event of a local partition that has no PartitionStale
@@ -35,7 +37,7 @@ type Facts struct {
 	taints      *openTaints
 }
 
-// NewFacts returns the facts of the State. The caller sets ReadUndoneRetirements and FindImport.
+// NewFacts returns the facts of the State. The caller sets ReadUndoneRetirements, ListActiveRealms and FindImport.
 func (s *State) NewFacts() Facts {
 	realm, jobs := s.Realm, s.activeJobs
 	findJob := func(name string) (*Job, map[string]string) {
@@ -51,8 +53,8 @@ func (s *State) NewFacts() Facts {
 //
 // The trace of a success or of a final failure is
 //   - invalid if an open taint names it, if a PartitionTainted record follows it, if a restore has lost it, or if an input is invalid;
-//   - stale if its job has another version, a source has a later event, an omitted input has arrived, a later run has
-//     started, or an input is stale or has a successor;
+//   - stale if its job has another version, a source has a later event, an omitted input has arrived, a pattern
+//     matches a further realm, a later run has started, or an input is stale or has a successor;
 //   - and otherwise fresh.
 //
 // The function is pure: it depends on Facts and on the streams that the realm can read, and sets Verdict.NeedsConfirmation
@@ -324,7 +326,10 @@ func (e *Evaluator) addOwnStaleness(verdict *Verdict, node *partitionNode, trace
 	if isLocal && job == nil {
 		return nil
 	}
-	return e.addArrivals(verdict, node, trace, job, values)
+	if err := e.addArrivals(verdict, node, trace, job, values); err != nil || !e.hasComparablePattern(node.name, trace, job) {
+		return err
+	}
+	return e.addNewRealms(verdict, trace, job, values)
 }
 
 // HasLaggingSource reports whether a source of the local partition of job with values selects a realm with Facts.HasLaggingMirror.
@@ -395,20 +400,10 @@ func (e *Evaluator) addArrivals(verdict *Verdict, node *partitionNode, trace Par
 		}
 		verdict.addDirectStaleness(staleness, "the optional input %s has arrived after the start of run %s", arrived[0], trace.RunID)
 	}
-	// A worker of format version 2 records no inputs with a failure.
-	hasUnknownInputs := trace.IsFinalFailure() && len(trace.Inputs) == 0
-	if partition.Realm(node.name) != e.facts.Realm || hasUnknownInputs || !job.Spec.HasRealmPattern() || !job.MatchesVersion(trace.CodeVersion) {
+	if !e.hasComparablePattern(node.name, trace, job) {
 		return nil
 	}
-	undone, err := e.facts.ReadUndoneRetirements()
-	if err != nil {
-		return err
-	}
-	input, err := undone.findLackedInput(node.name, trace, job, values, e.NewJobFinder(e.facts.Realm, e.facts.DefinedJobs))
-	if input != "" {
-		verdict.addDirectStaleness(StaleDue, "run %s lacks the input %s, whose realm is no longer retired", trace.RunID, input)
-	}
-	return err
+	return e.addReturnedRealms(verdict, trace, job, values)
 }
 
 // hasArrived reports whether a run of consumer could use the input name, which trace has omitted.

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/orchestrator/jobspec"
 )
 
 // TypeRetirementsListed needs format version 2, whose earlier releases skip it.
@@ -49,37 +48,4 @@ func (r Retirements) SelectUndone(topology Topology) Retirements {
 		return !isMirrored || mirror.Retired
 	})
 	return undone
-}
-
-// findLackedInput returns an input that job declares for the partition name in a realm which was retired
-// before the record built, and that the run has neither read nor omitted. It returns "" if there is none.
-func (r Retirements) findLackedInput(name string, built PartitionHead, job *Job, values map[string]string, findJob jobspec.JobFinder) (string, error) {
-	// An instance from before a retirement lacks that realm only if it was not mirrored yet.
-	realms := slices.DeleteFunc(slices.Sorted(maps.Keys(r)), func(realm string) bool { return built.Position <= r[realm] })
-	if len(realms) == 0 {
-		return "", nil
-	}
-	isRecorded := make(map[string]bool, len(built.Inputs)+len(built.OmittedInputs))
-	for _, input := range built.Inputs {
-		isRecorded[input.Partition] = true
-	}
-	for _, omitted := range built.OmittedInputs {
-		isRecorded[omitted] = true
-	}
-	local, _ := api.SplitStream(name)
-	scope := jobspec.InputScope{Job: job.Spec, Realm: local, Values: values, FindJob: findJob, MatchRealms: func(pattern string) ([]string, error) {
-		return selectMatchingRealms(local, realms, pattern), nil
-	}}
-	for _, template := range slices.Concat(job.Info.Inputs, job.Info.OptionalInputs) {
-		names, err := scope.ExpandInputs([]string{template})
-		if ignoreUnreadable(err) != nil { // An invalid template would also fail the rebuild.
-			return "", err
-		}
-		for _, input := range names {
-			if owner, _ := api.SplitStream(input); !isRecorded[input] && slices.Contains(realms, owner) {
-				return input, nil
-			}
-		}
-	}
-	return "", nil
 }

@@ -59,6 +59,11 @@ func (t Topology) IsClosed(realm string) bool {
 	return found
 }
 
+// ListActiveRealms returns those of Mirrored that are not retired.
+func (t Topology) ListActiveRealms() []string {
+	return slices.DeleteFunc(slices.Clone(t.Mirrored), func(realm string) bool { return t.Statuses[realm].Retired })
+}
+
 // MaxContactGap is the longest time between two contacts of a link that has stayed up.
 const MaxContactGap = 30 * time.Second
 
@@ -116,7 +121,7 @@ func (t Topology) MatchRealms(local, pattern string) ([]string, error) {
 	if t.Statuses == nil {
 		return nil, api.Errorf(api.CodeUnavailable, "the mirrors of realm %q are not known yet", local)
 	}
-	return slices.DeleteFunc(selectMatchingRealms(local, t.Mirrored, pattern), func(realm string) bool { return t.Statuses[realm].Retired }), nil
+	return selectMatchingRealms(local, t.ListActiveRealms(), pattern), nil
 }
 
 // MatchDeclaredRealms returns what Topology.MatchRealms returns in the realm owner.

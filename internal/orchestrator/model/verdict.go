@@ -13,7 +13,7 @@ type Staleness uint8
 
 // Kinds of staleness.
 const (
-	// StaleVersion is another version of the job, the lack of a job, a cycle, or an undelivered input. No want waits for a rebuild.
+	// StaleVersion is another version of the job, the lack of a job, a cycle, a new realm, or an undelivered input. No want waits for a rebuild.
 	StaleVersion Staleness = 1 << iota
 	// StaleLate is a late event or input that more may follow. Only a want with NeedsCurrentInstance waits.
 	StaleLate
@@ -52,7 +52,7 @@ type Verdict struct {
 	SourceJobs []string
 	// HasLaggingSource is true if Evaluator.HasLaggingSource holds for a local partition in the lineage.
 	HasLaggingSource bool
-	// HasRealmPattern is true if the inputs of a local job in the lineage depend on the retired realms.
+	// HasRealmPattern is true if the inputs of a local job in the lineage depend on the mirrored and the retired realms.
 	HasRealmPattern bool
 	// isSuperseded is true if the partition has a later instance, and isRecorded if it records that the trace is invalid.
 	isSuperseded, isRecorded bool

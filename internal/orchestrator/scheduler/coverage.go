@@ -63,7 +63,7 @@ func (s *wantScheduler) coverVerdict(verdict *model.Verdict) coverage {
 	if len(verdict.HiddenRealms) > 0 {
 		result.currentUntil = min(result.currentUntil, s.searcher.findSearchedPosition())
 	}
-	if verdict.HasRealmPattern && s.lineage.retirements.hasAny() {
+	if verdict.HasRealmPattern {
 		result.currentUntil = min(result.currentUntil, s.topologyPosition)
 	}
 	return result

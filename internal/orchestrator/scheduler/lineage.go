@@ -179,7 +179,7 @@ func (l *lineageTracker) newFacts() model.Facts {
 	l.deliveries = newDeliveryTracker(l.core)
 	facts.HasLaggingMirror = l.deliveries.hasLaggingMirror
 	facts.IsUndelivered, facts.Upstreams = l.deliveries.isUndelivered, l.core.config.Upstreams
-	facts.ReadUndoneRetirements = l.retirements.getUndone
+	facts.ReadUndoneRetirements, facts.ListActiveRealms = l.retirements.getUndone, l.retirements.getActive
 	facts.FindImport = func(stream string) (model.ImportCursor, error) { return l.core.state.Imports[stream], nil }
 	return facts
 }

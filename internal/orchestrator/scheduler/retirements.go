@@ -11,18 +11,23 @@ var retirementKey = model.Key{Kind: model.KindScheduler, Name: "retirements"}
 
 // retirementRecorder keeps the model.Retirements of the realm, which outlast their undo.
 type retirementRecorder struct {
-	// isLoaded is false after a change of the retired realms, and isRecorded until the log has all.
+	// isLoaded is false after a change of the mirrored or the retired realms, and isRecorded until the log has all.
 	isLoaded, isRecorded bool
 	all, undone          model.Retirements
+	// active has the mirrored realms that are not retired.
+	active []string
 }
-
-func (r *retirementRecorder) hasAny() bool { return !r.isLoaded || len(r.all) > 0 }
 
 func (r *retirementRecorder) getUndone() (model.Retirements, error) {
 	if !r.isLoaded {
 		return nil, api.Errorf(api.CodeUnavailable, "the retired realms are not known yet")
 	}
 	return r.undone, nil
+}
+
+func (r *retirementRecorder) getActive() ([]string, error) {
+	_, err := r.getUndone()
+	return r.active, err
 }
 
 // load adds the realms that topology shows as retired to the recorded ones.
@@ -37,7 +42,7 @@ func (r *retirementRecorder) load(reader model.Reader, state *model.State, topol
 		}
 	}
 	if err == nil {
-		*r = retirementRecorder{isLoaded: true, isRecorded: maps.Equal(all, recorded), all: all, undone: all.SelectUndone(*topology)}
+		*r = retirementRecorder{isLoaded: true, isRecorded: maps.Equal(all, recorded), all: all, undone: all.SelectUndone(*topology), active: topology.ListActiveRealms()}
 	}
 	return err
 }
