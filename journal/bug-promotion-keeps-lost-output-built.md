@@ -8,7 +8,7 @@
 
 **Fix.** After a promotion the scheduler makes that check for every partition, a page at each poll, so no build waits for it. An event ends the pass, so that later leaders skip it.
 
-**Open.** A restore keeps no chunks. The same pass would rebuild every large output ever built, and taint all their consumers, whose sources retention may have deleted. It is left to wants.
+**Restores.** A restore keeps no chunks. The same pass would rebuild every large output ever built, and taint all their consumers, whose sources retention may have deleted. It is left to wants, and [queries show the loss](bug-restore-keeps-lost-output-built.md).
 
 **Test.** `TestOutputThatAPromotionHasLostIsRebuiltWithoutAWant`.
 

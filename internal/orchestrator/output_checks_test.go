@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/base/knownissue"
 	"github.com/kolvana/realmlog/internal/log/history"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
@@ -149,18 +148,6 @@ func TestOutputThatAPromotionHasLostIsRebuiltWithoutAWant(t *testing.T) {
 	})
 }
 
-func TestKnownIssueOutputThatARestoreHasLostIsRebuiltWithoutAWant(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
-		site.buildChunkedOutputs(func(model.Input) error { return api.Errorf(api.CodeNotFound, "the realm lacks a chunk") })
-		site.applyJobs(newJob("model"))
-		lost := site.build("site/model")
-		site.recordNewHistory()
-		advanceTime(10 * time.Minute)
-		shown := site.getPartition("site/model")
-		knownissue.ExpectFailure(t, shown.State != api.PartitionBuilt || shown.RunID != lost.RunID, "a partition whose output is lost stays built until it is wanted")
-	})
-}
-
 func TestWantOfAClientIsNotSatisfiedByAnOutputThatTheNodesHaveLost(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
 		var isLost atomic.Bool
@@ -175,5 +162,52 @@ func TestWantOfAClientIsNotSatisfiedByAnOutputThatTheNodesHaveLost(t *testing.T)
 		require.Equal(t, first.RunID, site.build("site/model").RunID)
 		isLost.Store(true)
 		require.NotEqual(t, first.RunID, site.build("site/model").RunID)
+	})
+}
+
+func TestPartitionWhoseOutputARestoreHasLostIsMissing(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		var isReachable atomic.Bool
+		var checkCount atomic.Int64
+		site.buildChunkedOutputs(func(input model.Input) error {
+			checkCount.Add(1)
+			switch {
+			case !isReachable.Load():
+				time.Sleep(time.Minute)
+				return api.Errorf(api.CodeUnavailable, "two nodes do not answer")
+			case input.Partition == "site/model/kept":
+				return nil
+			}
+			return api.Errorf(api.CodeNotFound, "the realm lacks a chunk")
+		})
+		site.applyJobs(newJob("model/{name}"), newJob("report", "model/lost"))
+		site.build("site/model/kept")
+		site.build("site/report")
+		listModels := func() []api.Partition {
+			return call(t, site.ListPartitions, api.BuildListRequest{PartitionPrefix: "site/model/"}).Partitions
+		}
+		require.Len(t, listModels(), 2)
+		require.Zero(t, checkCount.Load(), "the outputs of the current history need no check")
+
+		site.recordNewHistory()
+		start := time.Now()
+		for _, listed := range listModels() {
+			require.True(t, listed.Unconfirmed, listed.Partition)
+		}
+		require.Equal(t, outputCheckTimeout, time.Since(start))
+
+		advanceTime(10 * time.Minute)
+		isReachable.Store(true)
+		checkCount.Store(0)
+		for range 2 {
+			models := listModels()
+			require.Equal(t, []any{api.PartitionBuilt, false, api.PartitionMissing}, []any{models[0].State, models[0].Unconfirmed, models[1].State})
+		}
+		require.EqualValues(t, 2, checkCount.Load())
+		require.Nil(t, site.getPartition("site/model/lost").Output)
+		site.requireRunCount("site/model/lost", 1)
+
+		site.build("site/model/lost")
+		require.Equal(t, api.PartitionBuilt, site.getPartition("site/model/lost").State)
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 	"github.com/kolvana/realmlog/internal/orchestrator/partition"
+	"github.com/kolvana/realmlog/internal/orchestrator/scheduler"
 )
 
 func describePartition(q *query, realm, path string) (api.Partition, string, error) {
@@ -22,9 +23,18 @@ func describePartition(q *query, realm, path string) (api.Partition, string, err
 		record = status.Instance.PartitionRecord
 	}
 	result.Job, result.RunID, result.CodeVersion = record.Job, record.RunID, record.CodeVersion
-	if result.State == api.PartitionBuilt || result.State == api.PartitionStale {
-		result.Output, result.Inputs, result.OmittedInputs = record.Output, record.Inputs, record.OmittedInputs
-		result.Unconfirmed = status.NeedsConfirmation || status.HasUnmirroredInput
+	if result.State != api.PartitionBuilt && result.State != api.PartitionStale {
+		return result, "", err
+	}
+	outputState, err := q.checkInheritedOutput(name, status.Instance)
+	if outputState == scheduler.OutputLost {
+		result.State, result.Message = api.PartitionMissing, "the current history of its realm lacks the output of its last run; a want builds it again"
+		return result, "", err
+	}
+	result.Output, result.Inputs, result.OmittedInputs = record.Output, record.Inputs, record.OmittedInputs
+	result.Unconfirmed = status.NeedsConfirmation || status.HasUnmirroredInput
+	if outputState == scheduler.OutputUnverified {
+		result.Unconfirmed, result.Message = true, cmp.Or(result.Message, "whether its output has outlasted a restore or a promotion is unknown, because the check has not ended")
 	}
 	return result, "", err
 }

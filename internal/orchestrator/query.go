@@ -47,6 +47,8 @@ type query struct {
 	factsPosition api.Position
 	// hasMirrorTimeout is true once a read has exceeded the timeout of limitMirrorReads.
 	hasMirrorTimeout bool
+	// outputCheckDeadline is zero until checkInheritedOutput has started a check.
+	outputCheckDeadline time.Time
 	// earlyQuery caches readAheadFor, whose result has readsEarlyResults.
 	earlyQuery        *query
 	readsEarlyResults bool

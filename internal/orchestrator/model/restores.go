@@ -18,3 +18,10 @@ func FindOrderedEnd(restored api.Event) api.Position {
 	}
 	return restored.Position - 1 - data.RecoveredCount
 }
+
+// FindHistoryAfter returns the first position of the current history of realm, and whether that follows position.
+// It returns 0 and true if that is unreadable.
+func (r Reader) FindHistoryAfter(realm string, position api.Position) (start api.Position, isLater bool) {
+	first, found, _ := r.ReadEvent(HistoryStream(realm), api.StreamEnd)
+	return first.Position, !found || first.Position >= position
+}

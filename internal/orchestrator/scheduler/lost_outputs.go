@@ -34,12 +34,10 @@ func (s *wantScheduler) checkOutput(name string, instance model.PartitionHead, r
 		if err != nil {
 			return OutputUnverified, err
 		}
-		// The check is also right if the start of the history is unreadable.
-		history, found, _ := s.environment.Reader.ReadEvent(model.HistoryStream(s.state.Realm), api.StreamEnd)
-		if found && history.Position < start.Position {
+		var isInherited bool
+		if required, isInherited = s.environment.Reader.FindHistoryAfter(s.state.Realm, start.Position); !isInherited {
 			return OutputStored, nil
 		}
-		required = history.Position
 	}
 	input := model.Input{Instance: api.Instance{Partition: name, RunID: instance.RunID}, Output: instance.Output}
 	return s.environment.CheckOutput(input, required, s.state.Position), nil
