@@ -8,4 +8,4 @@ A lead of an independent model tester, reproduced in virtual time.
 
 **Test.** `TestTicksOfAPowerCutFireBeforeAChangedScheduleIsImported`.
 
-**Cost.** That realm's jobs and requests wait too, for at most `clock_step_delay`. A local `job apply` during that time still replaces the schedule at once.
+**Cost.** That realm's jobs and requests wait too, for at most `clock_step_delay`. A local `job apply` during that time replaces the schedule at once, which then [takes over the missed periods](bug-changed-cron-skips-period.md).

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/orchestrator/partition"
@@ -179,13 +180,22 @@ func (s *State) applyJobEvent(key string, event api.Event) error {
 	s.updateSourceGaps(previous)
 	s.updateScans(key)
 	for _, job := range s.activeJobs {
-		// A schedule has no ticks before it takes effect.
 		if job.Spec.Ticks != nil && !slices.ContainsFunc(previous, job.HasSameTicks) && event.Time.After(s.LastTicks[job.Key]) {
-			s.LastTicks[job.Key], s.Timeline.LatestStart = event.Time, event.Time
+			s.LastTicks[job.Key], s.Timeline.LatestStart = s.findScheduleStart(job, previous, event.Time), event.Time
 		}
 	}
 	s.notifyObserver(KindJob, key)
 	return nil
+}
+
+// findScheduleStart returns the time after which the schedule of job fires, which takes effect at changeTime.
+// It has no earlier ticks, unless it takes over a partition from the schedule that its job has in previous.
+func (s *State) findScheduleStart(job *Job, previous JobSet, changeTime time.Time) time.Time {
+	index := slices.IndexFunc(previous, func(replaced *Job) bool { return replaced.Key == job.Key && replaced.Spec.Ticks != nil })
+	if index < 0 {
+		return changeTime
+	}
+	return job.Spec.Ticks.FindStartAfter(previous[index].Spec.Ticks, s.LastTicks[job.Key], changeTime)
 }
 
 // HasSameTicks reports whether other is the same job as j, which must have a schedule, and fires at the same times.
