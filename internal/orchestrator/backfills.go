@@ -17,7 +17,7 @@ func (o *Orchestrator) CreateBackfill(ctx context.Context, request api.CreateBac
 	if hasRealmPattern(request.Partition) {
 		return q.createBackfillOperation(request)
 	}
-	partitions, zoneErr := q.resolveZone(request.Partition)
+	partitions, zoneErr := q.resolveRange(model.KindBackfill, request.Partition)
 	created := model.BackfillCreated{Partition: partitions, Priority: request.Priority, MaxActive: request.MaxActive}
 	names, rangeErr := created.ParsePartitions()
 	id, err := resolveID(request.ID)

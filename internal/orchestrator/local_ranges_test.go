@@ -71,3 +71,34 @@ func TestEventWithAnUnreadableTimeMakesEveryTimeOfItsStreamStale(t *testing.T) {
 		site.requireRunCount("site/rollup/b/2026-12-01", 1)
 	})
 }
+
+func TestBackfillCountsCompactTimesAsTimes(t *testing.T) {
+	runWithHeadquarters(t, func(t *testing.T, hq, site *testRealm, _ *atomic.Bool) {
+		scheduled := newJob("scheduled/{date}")
+		scheduled.Schedule = &api.Schedule{Cron: "@yearly", Partition: "scheduled/%Y%m%d"}
+		site.applyJobs(newTimedJob("days/{date}/{room}", "date", "%Y%m%d"), newTimedJob("hours/{hour}", "hour", "%Y%m%d%H"),
+			newJob("named/{month}"), newJob("serials/{n}"), scheduled)
+		advanceTime(time.Second)
+		for partitions, expected := range map[string][]string{
+			"site/days/{20270131..20270201}/{1..2}": {"site/days/20270131/1", "site/days/20270131/2", "site/days/20270201/1", "site/days/20270201/2"},
+			"site/hours/{2027032723..2027032803}":   {"site/hours/2027032723", "site/hours/2027032800", "site/hours/2027032801", "site/hours/2027032803"},
+			"site/named/{202612..202701}":           {"site/named/202612", "site/named/202701"},
+			"site/scheduled/{20261231..20270101}":   {"site/scheduled/20261231", "site/scheduled/20270101"},
+		} {
+			backfill := call(t, hq.CreateBackfill, api.CreateBackfillRequest{Partition: partitions})
+			require.Equal(t, len(expected), backfill.TotalCount, partitions)
+			require.Equal(t, api.BackfillSucceeded, call(t, hq.GetBackfill, api.GetRequest{ID: backfill.ID, Wait: true}).State, partitions)
+			for _, name := range expected {
+				site.requireRunCount(name, 1)
+			}
+		}
+		require.Equal(t, 2, call(t, hq.CreateBackfill, api.CreateBackfillRequest{Partition: "site*/named/{202612..202701}", DryRun: true}).TotalCount)
+		require.Equal(t, 71, call(t, hq.CreateBackfill, api.CreateBackfillRequest{Partition: "site/serials/{20270131..20270201}", DryRun: true}).TotalCount)
+
+		hq.store.SetLinkFormat("site", format.V3)
+		request := api.CreateBackfillRequest{Partition: "site/named/{202612..202701}"}
+		requireRefusal(t, hq.CreateBackfill, request, api.CodeFailedPrecondition, `upgrade every node of realm "site"`)
+		request.Partition = "site/named/{202701..202702}"
+		require.Equal(t, request.Partition, call(t, hq.CreateBackfill, request).Partition)
+	})
+}

@@ -142,7 +142,7 @@ func (q *query) planOperation(parameters model.OperationParameters) (*operationP
 		q.allowStaleReads(realms[index])
 		plan.partitions[index] = realms[index] + "/" + path
 		if parameters.Kind != model.KindWant {
-			if plan.partitions[index], err = q.resolveZone(plan.partitions[index]); err != nil {
+			if plan.partitions[index], err = q.resolveRange(parameters.Kind, plan.partitions[index]); err != nil {
 				return err
 			}
 		}

@@ -17,7 +17,7 @@ func (o *Orchestrator) CreateTaint(ctx context.Context, request api.CreateTaintR
 	if hasRealmPattern(request.Partition) {
 		return q.createTaintOperation(request)
 	}
-	partitions, zoneErr := q.resolveZone(request.Partition)
+	partitions, zoneErr := q.resolveRange(model.KindTaint, request.Partition)
 	created := model.TaintCreated{Partition: partitions, Reason: request.Reason, NoRebuild: request.NoRebuild}
 	roots, rangeErr := created.ParseRoots()
 	id, err := resolveID(request.ID)

@@ -11,6 +11,22 @@ import (
 	"github.com/kolvana/realmlog/internal/orchestrator/partition"
 )
 
+// resolveRange is resolveZone for a request of kind. A backfill also gets the units of its compact times.
+// A taint does not need them: the further numbers of such an interval name no partition that is in use.
+func (q *query) resolveRange(kind model.Kind, text string) (_ string, err error) {
+	if kind == model.KindBackfill {
+		if text, err = jobspec.AddIntervalUnits(text, q.findRangeJob); err != nil {
+			return text, err
+		}
+	}
+	if partition.HasCompactInterval(text) {
+		if err := q.requireFormatV4(text, "request each year, month or day separately, or write the values as a list"); err != nil {
+			return text, err
+		}
+	}
+	return q.resolveZone(text)
+}
+
 // resolveZone returns the range of a backfill or taint with as much of its partitions' partition.LocalTime
 // as changes its names. The stored request is then independent of later job definitions.
 func (q *query) resolveZone(text string) (string, error) {
@@ -27,9 +43,17 @@ func (q *query) resolveZone(text string) (string, error) {
 	if _, err := partition.ParseRealmRange(localized, math.MaxInt32); err != nil {
 		return text, err
 	}
+	if err := q.requireFormatV4(text, "request the times before and after the change of daylight saving separately, with their offsets in place of %z"); err != nil {
+		return text, err
+	}
+	return localized, nil
+}
+
+// requireFormatV4 returns an error with remedy if the local realm or the owner of the range text has an earlier format version.
+func (q *query) requireFormatV4(text, remedy string) error {
 	status, err := q.readConfirmedStatus()
 	if err != nil {
-		return text, err
+		return err
 	}
 	owner := partition.Realm(text)
 	if status.FormatVersion < int(format.V4) {
@@ -37,10 +61,9 @@ func (q *query) resolveZone(text string) (string, error) {
 	} else if !slices.ContainsFunc(status.Links, func(link api.LinkStatus) bool {
 		return link.Realm == owner && 0 < link.FormatVersion && link.FormatVersion < int(format.V4)
 	}) {
-		return localized, nil
+		return nil
 	}
-	return text, api.Errorf(api.CodeFailedPrecondition, "the local times of partition range %.255q need format version %d; upgrade every node of realm %q, "+
-		"or request the times before and after the change of daylight saving separately, with their offsets in place of %%z", text, format.V4, owner)
+	return api.Errorf(api.CodeFailedPrecondition, "the times of partition range %.255q need format version %d; upgrade every node of realm %q, or %s", text, format.V4, owner, remedy)
 }
 
 // findRangeJob is a jobspec.JobFinder.

@@ -214,7 +214,10 @@ func parseSequence(text string) (sequence, error) {
 	first, last, _ := strings.Cut(text, "..")
 	interval, valid := parseIntegerInterval(first, last)
 	if !valid {
-		interval, valid = parseTimeInterval(first, last)
+		interval, valid = parseTimeInterval(first, last, timeUnits)
+	}
+	if !valid {
+		interval, valid = parseCompactInterval(first, last)
 	}
 	if !valid {
 		return sequence{}, errors.New("must be a list such as {a,b}, or an interval of numbers, months, days or hours such as {00..23} or {2027-01-01T00..2027-01-07T23}")
@@ -235,14 +238,16 @@ func parseIntegerInterval(firstText, lastText string) (sequence, bool) {
 	}, firstErr == nil && lastErr == nil
 }
 
-// timeUnits are the units of time intervals. A month has no fixed count of seconds.
-var timeUnits = []struct {
+// timeUnit is the unit of a time interval. A month has no fixed count of seconds.
+type timeUnit struct {
 	layout  string
 	seconds int64
-}{{"2006-01", 0}, {time.DateOnly, 86400}, {"2006-01-02T15", 3600}, {"2006-01-02T15:04", 60}}
+}
 
-func parseTimeInterval(firstText, lastText string) (sequence, bool) {
-	for _, unit := range timeUnits {
+var timeUnits = []timeUnit{{"2006-01", 0}, {time.DateOnly, 86400}, {"2006-01-02T15", 3600}, {"2006-01-02T15:04", 60}}
+
+func parseTimeInterval(firstText, lastText string, units []timeUnit) (sequence, bool) {
+	for _, unit := range units {
 		first, firstErr := time.Parse(unit.layout, firstText)
 		last, lastErr := time.Parse(unit.layout, lastText)
 		if firstErr != nil || lastErr != nil {
