@@ -66,7 +66,9 @@ Ending that needs an absent range in the copy, as the skip of a mirror has, and 
 A backfill searched from position 1, so any gap stopped it: a restored site stayed without its exports, and no export could be added to any site. It now searches around the gap and takes the kept events from the checkpoint,
 on the same condition as a new site. Its rows have the same chain hash as with the archive, so neither the protocol nor the selection changed. A gap beyond the checkpoint, as in a relay's mirror, is refused: an empty checkpoint would have proved that nothing was lost.
 
-### Designs for a stream with lost events, none built
+### Designs for a stream with lost events
+
+The last was [built later](tombstones-in-filtered-copies.md).
 
 | Design | Obstacle |
 | --- | --- |
@@ -99,5 +101,4 @@ Pieces are probed by key, and a cleanup stops after a minute. Skipping the downl
 - A site or standby whose copy ends within a gap refills nothing, because the chain hash at the end of the gap must match. It keeps that copy. No realm deletes its copy of a gap.
 - Lists show a taint or backfill for a site with an empty `state` if it is within a gap. The want of a filtered site for a partition with lost events fails, if the site has never had it.
 - A consumer that has not used an optional input within a gap omits it after 10 s without an answer of the site, and is stale once that answers.
-- If an exported stream has events in a gap, a new site receives nothing and shows `transfer_failing` with the stream's name. A site that is restored with its copy, or gets the stream as an added export, answers `unavailable` for the exports that await their earlier events.
 - `restore_point_age_seconds` and `mirrors_archive_age_seconds` restart at 0 on a new leader. A backlog raises only the latter.

@@ -1,9 +1,12 @@
 package export
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/log/eventlog"
 )
 
@@ -23,11 +26,17 @@ type backfill struct {
 	// FirstSlot is a version of ORIGIN/$reserved.
 	FirstSlot api.Version `json:"first_slot,omitempty"`
 	SlotCount int         `json:"slot_count,omitempty"`
+	// Until, unless 0, limits the round to the positions before a gap, whose rounds follow.
+	Until api.Position `json:"until,omitempty"`
+	// Gap, unless nil, lists what the slots carry.
+	Gap *gapRound `json:"gap,omitempty"`
+	// SendsAllEvents, in a first selection, means that the earlier positions have only the covered streams.
+	SendsAllEvents bool `json:"sends_all_events,omitempty"`
 }
 
 // listResent returns the positions of the events that the slots of s carry, and whether none is left over.
 func (s *selection) listResent() (positions []api.Position, isComplete bool, err error) {
-	return s.listMissing(eventlog.Range{First: s.Backfill.After + 1, Last: s.position}, s.Backfill.SlotCount)
+	return s.listMissing(eventlog.Range{First: s.Backfill.After + 1, Last: cmp.Or(s.Backfill.Until, s.position)}, s.Backfill.SlotCount)
 }
 
 // listMissing returns at most maxCount of the first positions in bounds that need a backfill. It splits no append.
@@ -110,19 +119,59 @@ func (l *Log) expandPrefix(streams *scope, prefix string, limit api.Position) er
 	return err
 }
 
-// planNextRound returns the round that follows that of s in a log that ends at end, without FirstSlot, or nil if none is needed.
-func (s *selection) planNextRound(end api.Position) (*backfill, error) {
-	resent, isComplete, err := s.listResent()
-	if isComplete || err != nil {
+// planNextRound returns the round that follows that of s, without FirstSlot, or nil if none is needed.
+func (s *selection) planNextRound(own Snapshot) (*backfill, error) {
+	next := &backfill{Covered: s.Backfill.Covered, CoveredGrantsEnd: s.Backfill.CoveredGrantsEnd, After: s.Backfill.After}
+	if round := s.Backfill.Gap; round != nil && round.HasMore {
+		// If a refill has changed the gap, the backfill continues from After, and the receiver ignores the versions that it has.
+		if gap := (eventlog.Range{First: round.First, Last: round.Last}); slices.Contains(own.Gaps, gap) {
+			return next, s.planGapRound(own, next, gap, round.Runs[len(round.Runs)-1])
+		}
+	} else if isComplete, err := s.skipSentPositions(next); isComplete || err != nil {
 		return nil, err
 	}
-	next := *s.Backfill
-	if len(resent) > 0 {
-		next.After = resent[len(resent)-1]
+	gap, loss, err := s.findLossyGap(own, next.After)
+	if err != nil {
+		return nil, err
 	}
-	missing, _, err := s.listMissing(eventlog.Range{First: next.After + 1, Last: end}, maxSlotCount)
+	if loss != nil {
+		if own.Format < format.V4 || own.AcceptsTombstones == nil || !own.AcceptsTombstones(s.subscriber.realm()) {
+			return nil, loss
+		}
+		return next, s.planRoundAtGap(own, next, gap)
+	}
+	missing, _, err := s.listMissing(eventlog.Range{First: next.After + 1, Last: own.End}, maxSlotCount)
 	// The spare slots are for the events that are appended before the round commits. During
 	// the previous round, those were at most its slots and the events that are still missing.
 	next.SlotCount = min(2*len(missing)+s.Backfill.SlotCount, maxSlotCount)
-	return &next, err
+	return next, err
+}
+
+// skipSentPositions advances next.After past the round of s, and reports whether that has completed the backfill.
+func (s *selection) skipSentPositions(next *backfill) (isComplete bool, _ error) {
+	if s.Backfill.Gap != nil {
+		next.After = s.Backfill.Gap.Last
+		return false, nil
+	}
+	resent, isComplete, err := s.listResent()
+	switch {
+	case event.IsLost(err):
+		return false, nil
+	case isComplete && s.Backfill.Until > 0:
+		next.After = s.Backfill.Until
+		return false, err
+	case len(resent) > 0:
+		next.After = resent[len(resent)-1]
+	}
+	return isComplete, err
+}
+
+// planRoundAtGap gives next the missing events before gap, or else the first versions in it.
+func (s *selection) planRoundAtGap(own Snapshot, next *backfill, gap eventlog.Range) error {
+	missing, _, err := s.listMissing(eventlog.Range{First: next.After + 1, Last: gap.First - 1}, maxSlotCount)
+	if err != nil || len(missing) > 0 {
+		next.Until, next.SlotCount = gap.First-1, len(missing)
+		return err
+	}
+	return s.planGapRound(own, next, gap, versionRun{})
 }

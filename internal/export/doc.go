@@ -20,5 +20,6 @@
 // A stream that a later selection adds may have earlier events, whose positions hold
 // placeholders by then. A backfill (backfill.go) sends those events in reserved positions.
 // The receiver keeps an event only if it is the next version of its stream, so each
-// stream is a prefix at all times, whatever is sent early or twice.
+// stream is a prefix at all times, whatever is sent early or twice. A tombstone
+// (gap_rounds.go) takes the version of an event that the origin has lost.
 package export

@@ -117,10 +117,7 @@ func (e *encoder) addPosition(header *api.Event) error {
 	if source == 0 {
 		return e.addHidden(header, 1)
 	}
-	stored, err := e.current.readSource(source)
-	if err == nil {
-		err = e.current.redactEvent(&stored)
-	}
+	stored, err := e.readRow(header, source)
 	if err == nil {
 		err = e.closeGap()
 	}
@@ -133,6 +130,19 @@ func (e *encoder) addPosition(header *api.Event) error {
 	e.gap.EndsAppend, e.hasEvents, e.lastEventMicros = false, true, header.Time.UnixMicro()
 	e.positionCount++
 	return e.batch.Add(&stored)
+}
+
+// readRow returns the redacted event for a result of selectSource.
+func (e *encoder) readRow(header *api.Event, source api.Position) (stored api.Event, err error) {
+	if header.Stream != e.reservedStream || e.current.Backfill.Gap == nil {
+		stored, err = e.current.readSource(source)
+	} else if stored, err = e.current.readGapSlot(header); stored.Type == event.TombstoneType {
+		return stored, err
+	}
+	if err == nil {
+		err = e.current.redactEvent(&stored)
+	}
+	return stored, err
 }
 
 // selectSource returns the position of the event to send at the position of header, or 0.
@@ -155,6 +165,9 @@ func (e *encoder) resolveSlot(slot api.Version) (_ api.Position, err error) {
 	round := e.current.Backfill
 	if round == nil || slot < round.FirstSlot || slot >= round.FirstSlot+api.Version(round.SlotCount) {
 		return 0, nil
+	}
+	if round.Gap != nil {
+		return round.Gap.First, nil
 	}
 	if !e.hasResent {
 		e.resent, _, err = e.current.listResent()

@@ -155,6 +155,7 @@ func (f *filter) Scan(positions eventlog.Range) (result transfer.ScanResult, err
 		first, err := f.log.readLastSelection(f.inspected.subscriber, positions.First-1, nil)
 		if first == nil && err == nil {
 			first, err = f.log.readSelection(f.inspected.subscriber, 0, f.end)
+			first = first.restrictToEarlierPositions()
 		}
 		if err != nil {
 			return result, err

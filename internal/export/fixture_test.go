@@ -21,6 +21,9 @@ import (
 // origin is the realm hq.
 type origin struct {
 	*machinetest.Node
+	// hasOutdatedSites means that no subscriber has format.V4.
+	hasOutdatedSites bool
+
 	t       machinetest.T
 	config  export.Config
 	planner *export.Planner
@@ -44,6 +47,7 @@ func newOriginWithFormat(t machinetest.T, config machine.Config, version format.
 func (o *origin) openSnapshot(name string) export.Snapshot {
 	snapshot, err := o.View().OpenSnapshot(name)
 	require.NoError(o.t, err)
+	snapshot.AcceptsTombstones = func(string) bool { return !o.hasOutdatedSites }
 	return snapshot
 }
 

@@ -5,13 +5,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/knownissue"
 	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/log/index"
 	"github.com/kolvana/realmlog/internal/log/indexedlog"
 	"github.com/kolvana/realmlog/internal/objectstore/objectstoretest"
-	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
 
 // startSiteBeyondGap returns a site that has copied hq up to its end. Then hq has deleted a job, an event of stream and
@@ -73,27 +71,6 @@ func TestAddedExportIsBackfilledAfterAGapInAnEarlierExport(t *testing.T) {
 	require.Len(t, events, 1, code)
 }
 
-func TestKnownIssueRestoredSiteGetsItsExportsAfterAGapInAnExportedStream(t *testing.T) {
-	hq, site, loseArchive := startSiteBeyondGap(t, "hq/prices/old")
-	loseArchive()
-	restored := hq.restoreReceiver(t, site.takeBackup(""))
-	require.ErrorContains(t, restored.transferLog(), "has yet to record")
-	hq.commitAppends(hq.planAppend())
-	_, err := hq.planner.Plan(hq.openSnapshot("hq"), nil, true)
-	knownissue.ExpectFailure(t, err == nil, "a backfill cannot omit the lost events of a stream")
-	require.Equal(t, api.CodeEventsLost, api.CodeOf(err))
-	require.ErrorContains(t, err, "hq/prices/old")
-	require.NoError(t, restored.transferLog())
-	_, code := readStream(restored.Node, "hq/prices/today")
-	require.Equal(t, api.CodeUnavailable, code)
-
-	// The remedy is exports without that stream.
-	hq.electLeader("hq/prices/today")
-	restored.catchUp()
-	restored.requireExported("hq/prices/today")
-	restored.requireRefused("hq/prices/old")
-}
-
 func TestKnownIssueSiteWhoseCopyEndsInAGapGetsLaterExports(t *testing.T) {
 	objects := new(objectstoretest.Memory)
 	config := newArchivingConfig(t, vfs.NewMemory(), objects)
@@ -114,25 +91,6 @@ func TestKnownIssueSiteWhoseCopyEndsInAGapGetsLaterExports(t *testing.T) {
 	restored := hq.restoreReceiver(t, site.takeBackup("site"))
 	restored.catchUp()
 	restored.requireExported("hq/prices/today")
-}
-
-func TestKnownIssueNewSiteGetsExportsAfterAGapInTheInvalidations(t *testing.T) {
-	objects := new(objectstoretest.Memory)
-	config := newArchivingConfig(t, vfs.NewMemory(), objects)
-	hq := newOrigin(t, config)
-	hq.electLeader("hq/prices/")
-	hq.commitPlans()
-	for range 3 { // The checkpoint keeps the first and the last.
-		hq.commitAppends(hq.newAppend(model.InvalidationStream("hq")))
-	}
-	hq.appendEvents("hq/private/", 3700)
-	hq.deleteEventsAndRestart(t, config, objects, true)
-	site := hq.newReceiver(siteConfig, "id")
-	require.ErrorContains(t, site.transferLog(), "has yet to record")
-	hq.commitPlans()
-	err := site.transferLog()
-	knownissue.ExpectFailure(t, err == nil, "every site receives the invalidations, and a filtered copy cannot have a part of a stream")
-	require.ErrorContains(t, err, model.InvalidationStream("hq"))
 }
 
 func TestBackfillPassesAGapWhoseIndexHasOutlastedItsBlocks(t *testing.T) {

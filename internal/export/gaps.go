@@ -14,7 +14,7 @@ import (
 // Up to selection.UntimedEnd a copy depends only on the selected events. So a subscriber without a copy can pass a gap
 // of the origin's archive if the origin's checkpoint has kept each selected event in it, as it keeps jobs and exports.
 // A backfill passes a gap on the same condition, and has the same rows as with the archive.
-// Otherwise the transfer or the plan fails with the name of a stream, because the copy would silently lack that.
+// Otherwise the backfill has the rounds of gap_rounds.go.
 
 // streamPredicate reports whether the subscriber needs the events of stream.
 type streamPredicate func(stream string) (bool, error)
@@ -88,12 +88,21 @@ func (s *selection) findMissingOfStream(stream string, bounds eventlog.Range, ma
 	}
 	return positionSearch{
 		findStored: func(part eventlog.Range) ([]api.Position, error) {
-			return s.log.events.FindStreamPositions(stream, part, maxCount)
+			return s.log.findStreamPositions(stream, part, maxCount)
 		},
 		loadKept: func(gap eventlog.Range) ([]api.Position, error) {
 			return s.loadKeptEvents(stream, gap, s.needsBackfill)
 		},
 	}.findPositions(bounds)
+}
+
+// findStreamPositions is indexedlog.Log.FindStreamPositions that also works if the event of stream before bounds is in a gap.
+func (l *Log) findStreamPositions(stream string, bounds eventlog.Range, maxCount int) ([]api.Position, error) {
+	positions, err := l.events.FindStreamPositions(stream, bounds, maxCount)
+	if gap, isGap := findGap(err); !isGap || gap.Last >= bounds.First {
+		return positions, err
+	}
+	return l.events.FindPrefixPositions(stream, bounds, maxCount, func(found string) (bool, error) { return found == stream, nil })
 }
 
 // findCheckpointOfGap returns the checkpoint if it names every stream with events in gap. That of a relay's mirror need not.
@@ -184,7 +193,7 @@ func (s *selection) checkContinuesAfterGap(stream string, version api.Version, g
 		return err
 	}
 	return api.Errorf(api.CodeEventsLost, "stream %q may have events in positions %v, which the archive has lost; "+
-		"refill that gap, or remove the stream from the exports to realm %q and restore or initialize that again", stream, gap, s.subscriber.realm())
+		"refill that gap, or see the remedies for realm %q in docs/archive.md", stream, gap, s.subscriber.realm())
 }
 
 // scanLostPosition adds one position of gap, up to selection.UntimedEnd. A placeholder there ends an append.

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/base/knownissue"
 	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/export"
@@ -28,15 +27,19 @@ func newArchivingConfig(t *testing.T, fs vfs.FS, objects *objectstoretest.Memory
 	return machine.Config{Realm: "hq", FS: fs, Resources: resources, Archive: reader}
 }
 
-func (o *origin) uploadToArchive(ctx context.Context, reader *archive.Reader) {
+func (o *origin) newArchiveWriter(reader *archive.Reader) *archive.Writer {
 	history, err := o.View().ReadOwnHistory()
 	require.NoError(o.t, err)
-	writer := archive.NewWriter(archive.WriterConfig{
+	return archive.NewWriter(archive.WriterConfig{
 		Reader: reader, Realm: "hq", History: history, SegmentBytes: 1, Concurrency: 1,
 		RunStep: func(_ context.Context, step func() error) error { return step() }, Pace: func(context.Context, int) error { return nil },
 	})
+}
+
+func (o *origin) uploadToArchive(ctx context.Context, reader *archive.Reader) {
+	writer := o.newArchiveWriter(reader)
 	if errors.Is(o.View().CheckArchive(ctx), archive.ErrMissing) {
-		_, err = o.View().RepairArchive(ctx, writer, 0, archive.RepairOptions{AcceptsStore: true, DeclaresLoss: true})
+		_, err := o.View().RepairArchive(ctx, writer, 0, archive.RepairOptions{AcceptsStore: true, DeclaresLoss: true})
 		require.NoError(o.t, err)
 	}
 	command, err := o.View().UploadToArchive(ctx, writer, 0)
@@ -111,28 +114,6 @@ func TestNewSiteGetsJobsAndLaterExportsAfterAGap(t *testing.T) {
 			require.Equal(t, own.End+1, result.Next)
 		})
 	}
-}
-
-func TestKnownIssueNewSiteGetsLaterExportsAfterAGapInAnExportedStream(t *testing.T) {
-	hq := startOriginWithGap(t, "hq/prices/old", true)
-	site := hq.newReceiver(machine.Config{Realm: "site"}, "first")
-	var err error
-	for range 3 { // The first transfer only subscribes.
-		hq.commitPlans()
-		err = site.transferLog()
-	}
-	if err != nil {
-		require.ErrorContains(t, err, "hq/prices/old")
-		require.False(t, site.receivedStreams["hq/prices/today"])
-	}
-	knownissue.ExpectFailure(t, err == nil, "a filtered copy cannot have a stream without its first events")
-
-	// The remedy is exports without that stream, and a site with another ID.
-	hq.electLeader("hq/prices/today")
-	site = hq.newReceiver(machine.Config{Realm: "site"}, "second")
-	site.catchUp()
-	site.requireExported("hq/prices/today")
-	site.requireRefused("hq/prices/old")
 }
 
 func TestWantForAPartitionWithLostEventsIsRefusedAndDelaysNoOtherGrant(t *testing.T) {

@@ -49,6 +49,10 @@ type Snapshot struct {
 	RemoteIndexEnd api.Position
 	// Format is that of the realm that holds the log.
 	Format format.Version
+	// Gaps are those of the archive of the own log, in ascending order.
+	Gaps []eventlog.Range
+	// AcceptsTombstones, unless nil, reports whether a subscribed realm is known to have format.V4. It is for the own log.
+	AcceptsTombstones func(realm string) bool
 }
 
 // Planner decides what a realm's leader records about its exports. Its state is only a cache of

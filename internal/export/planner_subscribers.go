@@ -239,9 +239,9 @@ func (p *plan) listNewGrants(state *subscriberState) (map[string]api.NewEvent, e
 			return grants, err
 		}
 		// Its backfill would never end, and later grants would wait for it. It stays in needs, in case the objects are copied back.
-		// A first selection gets the lost events of a job from the checkpoint, but not the outputs of a partition.
+		// The checkpoint supplies the lost events of a job, but not the outputs of a partition.
 		kind, _ := p.own.splitBuildStream(stream)
-		if (state.current != nil || kind == model.KindPartition || kind == model.KindOutput) && !granted.Seal && p.own.updateLostStream(stream, p.own.End) {
+		if kind != model.KindJob && !granted.Seal && p.own.updateLostStream(stream, p.own.End) {
 			continue
 		}
 		grants[grantStream] = granted
@@ -314,6 +314,12 @@ func (p *plan) planFirstSelection(state *subscriberState, request Request) (_ *s
 	first := selection{scope: state.scope, UntimedEnd: request.UntimedEnd, VerbatimEnd: request.VerbatimEnd}
 	if request.NeedsBackfill {
 		first.Backfill = &backfill{Covered: p.own.newSystemScope(state.name)}
+	} else if request.UntimedEnd > 0 {
+		if first.Backfill, err = p.planFirstBackfill(state.name, state.scope); err != nil {
+			return nil, nil, err
+		} else if first.Backfill != nil {
+			grants = nil // They follow the backfill.
+		}
 	}
 	state.markExamined(&first, grants)
 	return &first, grants, needsErr
@@ -325,7 +331,7 @@ func (p *plan) planNextSelection(state *subscriberState) (_ *selection, grants m
 	needsErr := p.updateNeeds(state)
 	current, next := state.current, selection{scope: state.scope, Examined: state.current.Examined}
 	if current.Backfill != nil {
-		next.Backfill, err = current.planNextRound(p.own.End)
+		next.Backfill, err = current.planNextRound(p.own)
 	} else {
 		grants, err = p.listNewGrants(state)
 		if err == nil && len(grants) == 0 {

@@ -49,10 +49,10 @@ type selection struct {
 // encode wraps a selection in an array for redactsRecords, and in a second one if it needs format version 4. Three stand for that version without redactsRecords.
 // A node of an earlier format version cannot decode that, so it refuses to send a copy that would differ from that of other nodes. The subscriber gets it unwrapped, and may have any version.
 func (s *selection) encode() []byte {
-	switch omitsPages := s.OmitsPages || s.Backfill != nil && s.Backfill.Covered.OmitsPages; {
-	case omitsPages && !s.redactsRecords:
+	switch needsV4 := s.OmitsPages || s.Backfill != nil && s.Backfill.Covered.OmitsPages || s.Backfill.dependsOnGap(); {
+	case needsV4 && !s.redactsRecords:
 		return model.Encode([][][]*selection{{{s}}})
-	case omitsPages || s.sendsGrantedOutput:
+	case needsV4 || s.sendsGrantedOutput:
 		return model.Encode([][]*selection{{s}})
 	case s.redactsRecords:
 		return model.Encode([]*selection{s})

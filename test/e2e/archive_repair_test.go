@@ -171,6 +171,45 @@ func TestNewSiteGetsExportsAfterAGapInTheLogOfHeadquarters(t *testing.T) {
 	require.Equal(t, price.Events[0].ID, page.Events[0].ID)
 }
 
+func TestNewSiteBuildsAndGetsLaterEventsAfterAGapInItsExportsAndMessages(t *testing.T) {
+	t.Parallel()
+	local := startArchiveFleet(t, harness.Options{Shape: harness.Shape{HQNodes: 1, Workers: 1}, ArchiveURL: "file://" + t.TempDir(), HQExports: []string{"hq/prices/"}})
+	hq := local.NewClient("hq")
+	requireAnswer(t, hq.ApplyJobs, api.ApplyJobsRequest{Jobs: []api.Job{{Name: "plan", Partition: "plan/{day}", Command: []string{"true"}, Realms: []string{placedSite}}}})
+	appendPriceAndBuild := func(day int) api.StreamAppend {
+		price := newNumberedAppend("hq/prices/milk", day)
+		_, err := appendUntilAnswered(t.Context(), hq, price)
+		require.NoError(t, err)
+		local.requireSuccess("hq", "want", "create", fmt.Sprintf("%s/plan/2026-01-%02d", placedSite, day), "--wait")
+		return price
+	}
+	for day := 1; day <= 4; day++ {
+		appendPriceAndBuild(day)
+	}
+	local.deleteCurrentEvents("hq")
+	local.unmountArchive()
+	require.Contains(t, local.requireSuccess("hq", "archive", "repair", "--yes", "--declare-lost"), "of hq")
+	local.Stop(placedSite + "-worker-1")
+	local.replaceAllDisks(placedSite)
+	local.runRestore(placedSite, "--from-mirror", local.Node("hq-1").GRPCAddress, "--yes")
+	local.Restart(placedSite + "-worker-1")
+	price := appendPriceAndBuild(5)
+
+	site := local.NewClient(placedSite)
+	page := requireAnswer(t, site.ReadStream, api.ReadStreamRequest{Stream: price.Stream, Backward: true})
+	require.Len(t, page.Events, 1)
+	require.Equal(t, price.Events[0].ID, page.Events[0].ID)
+	require.EqualValues(t, 4, page.Events[0].Version)
+	_, err := site.ReadStream(t.Context(), api.ReadStreamRequest{Stream: price.Stream})
+	require.Equal(t, api.CodeEventsLost, api.CodeOf(err), err)
+	var replayErr error
+	for stored, err := range api.ReplayEvents(t.Context(), site, api.ReadEventsRequest{Realm: "hq"}) {
+		require.NotEqual(t, price.Stream, stored.Stream)
+		replayErr = err
+	}
+	require.Equal(t, api.CodeEventsLost, api.CodeOf(replayErr), replayErr)
+}
+
 func TestSiteRestoredWithItsCopyGetsExportsAfterAGapInTheLogOfHeadquarters(t *testing.T) {
 	t.Parallel()
 	local := startArchiveFleet(t, harness.Options{Shape: harness.Shape{HQNodes: 1}, ArchiveURL: "file://" + t.TempDir(), HQExports: []string{"hq/prices/"}})

@@ -8,6 +8,7 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/export"
+	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/log/transfer"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
 	"github.com/kolvana/realmlog/internal/store/machine"
@@ -71,7 +72,11 @@ func (e *Exporter) Plan(reports *plan.View, isLeader bool) ([]api.StreamAppend, 
 			mirrors[origin.Realm] = mirror
 		}
 	}
-	appends, err := e.planner.Plan(e.openOwnLog(view), mirrors, isLeader)
+	own := e.openOwnLog(view)
+	own.AcceptsTombstones = func(realm string) bool {
+		return slices.ContainsFunc(slices.Collect(reports.LinksTo(realm)), func(link plan.CarriedLink) bool { return link.Format >= format.V4 })
+	}
+	appends, err := e.planner.Plan(own, mirrors, isLeader)
 	return appends, errors.Join(failures, err)
 }
 

@@ -37,7 +37,13 @@ func (v *View) OpenMirrorSnapshots() (mirrors map[string]export.Snapshot, failur
 }
 
 func (v *View) newSnapshot(found *source) export.Snapshot {
-	return export.Snapshot{Log: v.machine.wrapLog(found), End: found.readable, WatchedEnd: found.findWatchedEnd(), Format: v.state.format}
+	snapshot := export.Snapshot{Log: v.machine.wrapLog(found), End: found.readable, WatchedEnd: found.findWatchedEnd(), Format: v.state.format}
+	if found.name == v.machine.realm {
+		for _, gap := range v.ArchivedLog(found.name).Gaps {
+			snapshot.Gaps = append(snapshot.Gaps, indexedlog.Segment(gap).Range())
+		}
+	}
+	return snapshot
 }
 
 func (m *Machine) wrapLog(found *source) *export.Log {
@@ -144,7 +150,7 @@ func (s *scan) readRange(request indexedlog.RangeRequest) (indexedlog.RangePage,
 		if s.hasPlaceholders && len(request.Filter.StreamPrefix) <= len(s.realm) {
 			request.Filter.StreamPrefix = s.realm + "/"
 		}
-		page, err := s.log.ReadRange(request)
+		page, err := s.readRangeOrGap(request)
 		if err != nil || !export.HasPlaceholder(page.Events) {
 			return page, err
 		}

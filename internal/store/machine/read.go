@@ -119,6 +119,9 @@ func (v *View) ReadStreamWithin(request api.ReadStreamRequest, maxBytes int) (_ 
 	if !isAnswered {
 		page, err = v.readStreamPage(request, maxBytes)
 	}
+	if err == nil {
+		err = truncateAtTombstone(request.Stream, &page)
+	}
 	// Without a history, From need not follow a page, and any version past the end starts at the last one.
 	if err == nil && request.Backward && history.IsSpecific(request.History) && findRequiredVersion(&request) > page.LastVersion {
 		if realm, _ := api.SplitStream(request.Stream); request.Stale || realm != v.machine.realm {

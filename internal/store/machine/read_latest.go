@@ -151,6 +151,9 @@ func (v *View) readRangeLatest(selected streamRange, request *api.ReadLatestRequ
 			return api.LatestPage{}, err
 		}
 	}
+	if _, err := checkTombstones(found.name, page.Events); err != nil {
+		return api.LatestPage{}, err
+	}
 	lineage, err := v.loadReaderLineage(&found, limit)
 	lineage.AssignHistories(page.Events)
 	event.RestoreResent(page.Events)

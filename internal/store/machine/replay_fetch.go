@@ -105,6 +105,13 @@ func (r *groupReader) readGroup(request replay.FetchRequest, buffer []byte) (rep
 	}
 	selection := &api.ReadEventsRequest{Filter: request.Filter.ResolveFor(found.realm)}
 	allowsStored := request.Grants.AllowsAll(found.realm+"/") && request.Accepts(replay.EncodingBlocks)
+	if allowsStored {
+		hasTombstone, err := v.mayHaveTombstone(&found, eventlog.Range{First: request.First, Last: request.Last})
+		if err != nil {
+			return replay.Group{}, err
+		}
+		allowsStored = !hasTombstone
+	}
 	if allowsStored && selection.Filter.IsZero() {
 		return v.exportStored(&found, &request, buffer)
 	}
