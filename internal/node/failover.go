@@ -14,7 +14,8 @@ import (
 type Failover struct {
 	Primary string `yaml:"primary"`
 	Standby string `yaml:"standby"`
-	// Addresses are the link addresses of the other data centre.
+	// Addresses are the link addresses of the other data centre. An empty list gives that up. A promoted
+	// standby cannot remove Failover instead, because its Raft group and its empty nodes keep the standby's name.
 	Addresses []string `yaml:"addresses"`
 	// Certificate and Key are this node's for the one of the two names that is not Config.Realm.
 	Certificate string `yaml:"certificate,omitempty"`
@@ -34,22 +35,33 @@ func (c Config) ForRealm(realm string) Config {
 		c.TLS = &files
 	}
 	c.Realm = realm
+	if c.hasGivenUpStandby() {
+		return c
+	}
 	if realm == failover.Primary {
 		standby := []string{failover.Standby}
 		c.Exports = append(slices.Clip(c.Exports), api.PrefixRule{Realms: standby, Prefixes: []string{realm + "/"}})
 		c.Relays = append(slices.Clip(c.Relays), Relay{Realms: standby, Read: []string{"*"}})
 		return c
 	}
-	c.Uplinks = []Uplink{{Realm: failover.Primary, Addresses: failover.Addresses, Mirrors: []string{"*"}}}
+	c.Uplinks = nil
+	if len(failover.Addresses) > 0 {
+		c.Uplinks = []Uplink{{Realm: failover.Primary, Addresses: failover.Addresses, Mirrors: []string{"*"}}}
+	}
 	c.Listen.Link, c.Listen.MQTT, c.Listen.Kafka = "", "", ""
 	c.Exports, c.Relays, c.RemoteAppends, c.Priority = nil, nil, nil, nil
 	c.Archive, c.Retention, c.Builds.TrustedRealms = Archive{}, Retention{}, nil
 	return c
 }
 
-// describeFailover returns the zero value for a realm without Failover.
+// hasGivenUpStandby requires Failover.
+func (c Config) hasGivenUpStandby() bool {
+	return c.Realm == c.Failover.Primary && len(c.Failover.Addresses) == 0
+}
+
+// describeFailover returns the zero value for a realm without another data centre.
 func (c Config) describeFailover() plan.Failover {
-	if c.Failover == nil {
+	if c.Failover == nil || c.hasGivenUpStandby() {
 		return plan.Failover{}
 	}
 	return plan.Failover{Primary: c.Failover.Primary, Standby: c.Failover.Standby, Addresses: c.Failover.Addresses}
@@ -66,8 +78,8 @@ func (c Config) validateFailover() error {
 		return fmt.Errorf("failover.primary %q and failover.standby %q must differ, and one of them must be realm %q", failover.Primary, failover.Standby, c.Realm)
 	case c.Listen.Link == "":
 		return errors.New("failover requires listen.link, also at the standby, which opens it when it is promoted")
-	case len(failover.Addresses) == 0:
-		return errors.New("failover.addresses must list the link addresses of the other data centre")
+	case failover.Addresses == nil:
+		return errors.New("failover.addresses must list the link addresses of the other data centre, or be [] to give that up")
 	case c.TLS != nil && (failover.Certificate == "" || failover.Key == ""):
 		return errors.New("with tls, failover needs the certificate and key of this node for the other realm name")
 	}

@@ -11,7 +11,7 @@ import (
 func (c Config) selectServedRealm() (Config, error) {
 	realm, err := store.ReadServedRealm(new(vfs.OS), c.DataDirectory, c.Realm)
 	if err == nil && realm != c.Realm && realm != c.findOtherRealm() {
-		err = fmt.Errorf("%s serves realm %q since a promotion, so failover must name that realm and %q", c.DataDirectory, realm, c.Realm)
+		err = fmt.Errorf("%s serves realm %q since a promotion, so failover must name that realm and %q; to give up the other data centre, set failover.addresses to []", c.DataDirectory, realm, c.Realm)
 	}
 	if err != nil {
 		return Config{}, err

@@ -8,7 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/fleet"
 	"github.com/kolvana/realmlog/internal/node"
+	"github.com/kolvana/realmlog/internal/store"
 	"github.com/kolvana/realmlog/test/harness"
 )
 
@@ -64,4 +66,30 @@ func TestStandbyExtendsTheMirrorsOfARestorePoint(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestPromotedStandbyGivesUpTheOtherDataCentre(t *testing.T) {
+	t.Parallel()
+	local := startArchiveFleet(t, harness.Options{
+		Shape: harness.Shape{HQNodes: 3, HasStandby: true}, TLS: true, ArchiveURL: "file://" + t.TempDir(), RetentionBytes: store.MinRetentionBytes,
+	})
+	local.WaitForMirror(fleet.Standby, "hq")
+	local.Kill(local.ListNodeNames("hq")...)
+	exportFleet{local.restoreFleet}.promote(fleet.Standby, "--force")
+	local.WaitForMirror(fleet.Standby, placedSite)
+	for _, name := range local.ListNodeNames(fleet.Standby) {
+		local.EditConfig(func(config *node.Config) { config.Failover.Addresses = []string{} }, name)
+		local.Stop(name)
+		local.Restart(name)
+		local.WaitForReady(name)
+		require.Nil(t, local.FetchStatus(name).Failover)
+	}
+	local.writer.appendEvents(budgetEvents + budgetEvents/8)
+	local.WaitForStatus(placedSite+"-1", func(status api.Status) bool { return findStoredLog(status, placedSite).FirstLocalPosition > 1 })
+
+	// An empty node starts as the standby.
+	local.Wipe("standby-2")
+	local.Restart("standby-2")
+	local.WaitForStatus("standby-2", func(status api.Status) bool { return status.Realm == "hq" })
+	require.Equal(t, listEventIDs(local.replay("standby-1", "hq"))[0], listEventIDs(local.replay("standby-2", "hq"))[0])
 }
