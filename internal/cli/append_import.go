@@ -30,7 +30,7 @@ type importFlags struct {
 func (f *importFlags) addImportFlags(command *cobra.Command) {
 	flags, options := pflag.NewFlagSet("import", pflag.ContinueOnError), &f.options
 	flags.StringVar(&options.Source, "source", "", "`name` from which lines without an ID get theirs (default: the name of --file)")
-	flags.BoolVar(&options.SkipExpired, "skip-expired", false, "skip lines whose IDs retention may have deleted, instead of failing")
+	flags.BoolVar(&options.SkipExpired, "skip-expired", false, "skip lines that repeat events which retention has deleted, instead of failing")
 	flags.StringVar(&f.overlap, "overlap", "", "`action` for first lines that equal an import by a version without --source: skip or append")
 	flags.BoolVar(&f.raw, "raw", false, "import each line as the data of an event of --type")
 	flags.StringVar(&f.format, "format", "", "events (JSON), raw, csv or cloudevents (default: csv for a .csv or .tsv file, else events)")

@@ -43,7 +43,7 @@ type Options struct {
 	ExpectedVersion api.Version
 	// SkipDuplicates lets the store skip the stored lines of a batch, which is otherwise bisected.
 	SkipDuplicates bool
-	// SkipExpired skips the lines that get api.CodeEventIDExpired, although they may never have been stored.
+	// SkipExpired skips the lines that get api.CodeEventIDExpired and repeat a deleted event.
 	SkipExpired bool
 	Overlap     Overlap
 	// OnProgress, if set, is called after each append.
@@ -90,7 +90,7 @@ type Summary struct {
 func (s Summary) String() string {
 	text := fmt.Sprintf("%d events appended, %d already stored", s.AppendedCount, s.DuplicateCount)
 	if s.ExpiredCount > 0 {
-		text += fmt.Sprintf(", %d skipped in lines %d to %d (retention has deleted events that may have their IDs)",
+		text += fmt.Sprintf(", %d skipped in lines %d to %d (retention has deleted the events with their IDs)",
 			s.ExpiredCount, s.FirstExpiredLine, s.LastExpiredLine)
 	}
 	if remainingCount := s.TotalCount - s.AppendedCount - s.DuplicateCount - s.ExpiredCount; remainingCount > 0 {

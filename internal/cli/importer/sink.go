@@ -13,6 +13,7 @@ import (
 type sink struct {
 	store   Store
 	options *Options
+	scans   streamScans
 
 	// mutex guards summary and the calls of OnProgress.
 	mutex   sync.Mutex
