@@ -16,7 +16,6 @@ import (
 	"github.com/twmb/franz-go/pkg/sasl/plain"
 
 	"github.com/kolvana/realmlog/internal/auth/certs"
-	"github.com/kolvana/realmlog/internal/base/knownissue"
 	"github.com/kolvana/realmlog/internal/server/access"
 	"github.com/kolvana/realmlog/test/harness"
 )
@@ -59,9 +58,9 @@ func (f fixture) requestMetadata(options ...kgo.Opt) error {
 func TestUsersAndGrantsApply(t *testing.T) {
 	local := startFleet(t, harness.Options{Shape: harness.Shape{Sites: 1, Nodes: 1, HQNodes: 1}, TLS: true})
 	local.appendEvents("hq/orders/a", "own", 2)
-	local.appendEvents("site-01/orders/secret", "secret", 2)
+	secret := local.appendEvents("site-01/orders/secret", "secret", 2)
 	granted := local.appendEvents("site-01/orders/open", "open", 2)
-	token := local.addUser("reader", "read:site-01/orders/open", "read:hq/consumer/kafka/mine", "append:hq/consumer/kafka/mine")
+	token := local.addUser("reader", "read:site-01/orders/open")
 
 	t.Run("logins", func(t *testing.T) {
 		f := local.withTest(t)
@@ -87,10 +86,12 @@ func TestUsersAndGrantsApply(t *testing.T) {
 	})
 	t.Run("grants", func(t *testing.T) {
 		f := local.withTest(t)
-		login := f.newLogin(access.TokenUser, token)
-		member := f.joinGroup("mine", allTopic, login...)
-		records := f.pollRecords(member, len(granted))
-		require.Equal(t, granted, listIDs(records))
+		reader := f.connectConsumer(append(f.newLogin(access.TokenUser, token), kgo.ConsumeTopics(allTopic))...)
+		require.Equal(t, granted, listIDs(f.pollRecords(reader, len(granted))))
+		login := f.newLogin(access.TokenUser, f.addUser("member", "read:site-01/orders/", "read:hq/consumer/kafka/mine", "append:hq/consumer/kafka/mine"))
+		member := f.joinGroup("mine", orderTopic, login...)
+		records := f.pollRecords(member, len(secret)+len(granted))
+		require.Equal(t, append(secret, granted...), listIDs(records))
 		require.NoError(t, member.CommitRecords(f.newContext(), records...))
 		require.ErrorIs(t, f.commitOffset(f.connectConsumer(login...), "other", 1, 0), kerr.GroupAuthorizationFailed)
 		writer := f.newLogin(access.TokenUser, f.addUser("writer", "append"))
@@ -109,15 +110,18 @@ func TestUsersAndGrantsApply(t *testing.T) {
 	})
 }
 
-func TestKnownIssueGroupPassesEventsThatItsUserCannotRead(t *testing.T) {
+func TestGroupStopsBeforeAnEventThatItsUserCannotRead(t *testing.T) {
 	f := startFleet(t, harness.Options{Shape: harness.Shape{HQNodes: 1}, TLS: true})
-	secret := f.appendEvents("hq/orders/secret", "secret", 1)
-	f.appendEvents("hq/orders/open", "open", 1)
+	first := f.appendEvents("hq/orders/open", "first", 1)
+	remaining := append(f.appendEvents("hq/orders/secret", "secret", 1), f.appendEvents("hq/orders/open", "later", 1)...)
 	groupGrants := []string{"read:hq/consumer/kafka/billing", "append:hq/consumer/kafka/billing"}
 	member := f.joinGroup("billing", orderTopic, f.newLogin(access.TokenUser, f.addUser("narrow", append(groupGrants, "read:hq/orders/open")...))...)
-	require.NoError(t, member.CommitRecords(f.newContext(), f.pollRecords(member, 1)...))
+	records := f.pollRecords(member, 1)
+	require.Equal(t, first, listIDs(records))
+	require.NoError(t, member.CommitRecords(f.newContext(), records...))
+	f.requireRefusal(member, kerr.TopicAuthorizationFailed)
+	require.NoError(t, member.CommitUncommittedOffsets(f.newContext()))
 	member.Close()
-	f.appendEvents("hq/orders/open", "later", 1)
 	member = f.joinGroup("billing", orderTopic, f.newLogin(access.TokenUser, f.addUser("wide", append(groupGrants, "read:hq/orders/")...))...)
-	knownissue.ExpectFailure(t, listIDs(f.pollRecords(member, 1))[0] == secret[0], "a Kafka group never gets the events that preceded a wider grant")
+	require.Equal(t, remaining, listIDs(f.pollRecords(member, len(remaining))))
 }

@@ -34,6 +34,14 @@ func (c *connection) checkGroup(ctx context.Context, name string, role auth.Role
 	return c.checkCoordinator(ctx)
 }
 
+// canCommit reports whether checkGroup lets the user commit for some group.
+func (c *connection) canCommit() bool {
+	principal := c.findPrincipal()
+	return slices.ContainsFunc(principal.ListPrefixes(auth.RoleAppend, c.findGroupStream("")), func(prefix string) bool {
+		return len(principal.ListPrefixes(auth.RoleRead, prefix)) > 0
+	})
+}
+
 func (c *connection) checkCoordinator(ctx context.Context) (term uint64, errorCode int16) {
 	current, err := c.brokers.loadCluster(ctx)
 	if err != nil || current.coordinator == nil || current.coordinator.name != c.config.Node {

@@ -28,6 +28,8 @@ func (c *connection) listReadableTopics() map[string]*topicView {
 	views := map[string]*topicView{}
 	for _, topic := range c.topics {
 		view := &topicView{name: topic.Name, filter: topic.newFilter(), principal: c.findPrincipal()}
+		// A fetch does not name its group, and no offset that the user can commit may pass an event that it cannot read.
+		view.filter.Strict = c.canCommit()
 		if len(view.principal.ListPrefixes(auth.RoleRead, view.filter.LiteralPrefix())) > 0 {
 			views[topic.Name] = view
 		}
