@@ -7,7 +7,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/kolvana/realmlog/api"
 	pb "github.com/kolvana/realmlog/api/realmlogv1"
@@ -18,26 +17,20 @@ import (
 // maxUnmirroredStreams bounds the memory of a client that appends to other realms and never reads.
 const maxUnmirroredStreams = 4096
 
-// forwardedAppend is an acknowledged append to another realm.
-type forwardedAppend struct {
-	history.Point
-	acknowledgedAt time.Time
-}
-
 // unmirroredAppends has the forwarded appends that the connected realm is not yet known to have mirrored.
 type unmirroredAppends struct {
 	// count is the length of streams, so that reads need no lock while there are none.
 	count atomic.Int64
 	mutex sync.Mutex
 	// streams has the last append to each stream. Beyond maxUnmirroredStreams, the key REALM/ stands for all of a realm.
-	streams map[string]forwardedAppend
+	streams map[string]history.Point
 }
 
 func (u *unmirroredAppends) addResults(results []api.AppendResult) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	if u.streams == nil {
-		u.streams = map[string]forwardedAppend{}
+		u.streams = map[string]history.Point{}
 	}
 	for _, result := range results {
 		key := strings.Clone(result.Stream)
@@ -46,30 +39,31 @@ func (u *unmirroredAppends) addResults(results []api.AppendResult) {
 			key = realm + "/"
 		}
 		if previous := u.streams[key]; result.Position > previous.Position || result.Position > 0 && result.History != previous.History {
-			u.streams[key] = forwardedAppend{history.Point{Realm: realm, History: result.History, Position: result.Position}, time.Now()}
+			u.streams[key] = history.Point{Realm: realm, History: result.History, Position: result.Position}
 		}
 	}
 	u.count.Store(int64(len(u.streams)))
 }
 
-// findLatest returns, by realm, the last append to a stream that starts with prefix or, with isExact, equals it.
-func (u *unmirroredAppends) findLatest(prefix string, isExact bool) map[string]forwardedAppend {
+// findLatest returns, by realm, the last append to a stream that filter selects or, with isExact, that equals its StreamPrefix.
+func (u *unmirroredAppends) findLatest(filter *api.Filter, isExact bool) map[string]history.Point {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	latest := map[string]forwardedAppend{}
-	include := func(pending forwardedAppend) {
+	latest := map[string]history.Point{}
+	include := func(pending history.Point) {
 		if pending.Position > latest[pending.Realm].Position {
 			latest[pending.Realm] = pending
 		}
 	}
-	realm, _ := api.SplitStream(prefix)
-	include(u.streams[realm+"/"])
-	include(u.streams[prefix])
-	if !isExact {
-		for stream, pending := range u.streams {
-			if strings.HasPrefix(stream, prefix) {
-				include(pending)
-			}
+	if isExact {
+		realm, _ := api.SplitStream(filter.StreamPrefix)
+		include(u.streams[realm+"/"])
+		include(u.streams[filter.StreamPrefix])
+		return latest
+	}
+	for key, pending := range u.streams {
+		if filter.SelectsRealm(pending.Realm) && (key == pending.Realm+"/" || strings.HasPrefix(key, filter.ResolveFor(pending.Realm).StreamPrefix)) {
+			include(pending)
 		}
 	}
 	return latest
@@ -79,38 +73,30 @@ func (u *unmirroredAppends) findLatest(prefix string, isExact bool) map[string]f
 func (u *unmirroredAppends) removeThrough(last history.Point) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	maps.DeleteFunc(u.streams, func(_ string, pending forwardedAppend) bool {
+	maps.DeleteFunc(u.streams, func(_ string, pending history.Point) bool {
 		return pending.Realm == last.Realm && pending.History == last.History && pending.Position <= last.Position
 	})
 	u.count.Store(int64(len(u.streams)))
 }
 
-// awaitOwnAppends waits until the connected realm has mirrored what this client has appended to the streams
-// that findLatest selects. Reads that are not stale never move backwards, so each later one includes those events.
-//
-// A read of one realm fails if they do not arrive. A read of several realms waits only for
-// recent appends and then goes on, so that a site that is cut off does not hide all others.
-func (c *Client) awaitOwnAppends(ctx context.Context, prefix string, isExact bool) error {
+// awaitOwnAppends waits until the connected realm has mirrored what this client has appended to the streams that findLatest selects,
+// and fails after the retry timeout. Reads that are not stale never move backwards, so each later one includes those events.
+func (c *Client) awaitOwnAppends(ctx context.Context, filter *api.Filter, isExact bool) error {
 	if c.unmirrored.count.Load() == 0 {
 		return nil
 	}
-	timeout, readsOneRealm := cmp.Or(max(c.retryTimeout, 0), DefaultRetryTimeout), strings.Contains(prefix, "/")
-	for _, pending := range c.unmirrored.findLatest(prefix, isExact) {
-		start := pending.acknowledgedAt
-		if readsOneRealm {
-			start = time.Now()
-		}
-		if !c.awaitMirror(ctx, pending.Point, start.Add(timeout)) && readsOneRealm {
-			return api.Errorf(api.CodeUnavailable, "the mirror of realm %q has not reached position %d, which this client has appended; retry, or accept a prefix with a stale read",
-				pending.Realm, pending.Position)
+	for _, pending := range c.unmirrored.findLatest(filter, isExact) {
+		if !c.awaitMirror(ctx, pending) {
+			return api.Errorf(api.CodeUnavailable, "the mirror of realm %q has not reached position %d, which this client has appended; "+
+				"retry, select other realms, or accept a prefix with a stale read", pending.Realm, pending.Position)
 		}
 	}
 	return nil
 }
 
-// awaitMirror reports whether the event at point has arrived before deadline, or never will.
-func (c *Client) awaitMirror(ctx context.Context, point history.Point, deadline time.Time) bool {
-	ctx, cancel := context.WithDeadline(ctx, deadline)
+// awaitMirror reports whether the event at point has arrived within the retry timeout, or never will.
+func (c *Client) awaitMirror(ctx context.Context, point history.Point) bool {
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(max(c.retryTimeout, 0), DefaultRetryTimeout))
 	defer cancel()
 	request := api.ReadEventsRequest{
 		Realm: point.Realm, After: api.Cursor(point.Position), History: cmp.Or(point.History, api.CurrentHistory), MinPosition: point.Position, Limit: 1,

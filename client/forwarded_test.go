@@ -60,10 +60,18 @@ func TestUnmirroredAppendFailsOnlyTheReadsThatWouldOmitIt(t *testing.T) {
 	for _, request := range []api.ReadStreamRequest{{Stream: "site/a", Stale: true}, {Stream: "site/ab"}, {Stream: "other/a"}, {Stream: "hq/a"}} {
 		require.Empty(t, readCode(request), "%+v", request)
 	}
-	_, err = store.ReadEvents(t.Context(), api.ReadEventsRequest{})
-	require.NoError(t, err)
-	_, err = store.ReadEvents(t.Context(), api.ReadEventsRequest{Filter: api.Filter{Origins: []string{"site"}}})
-	require.Equal(t, api.CodeUnavailable, api.CodeOf(err))
+	for _, filter := range []api.Filter{{}, {Origins: []string{"site"}}, {Origins: []string{"hq", "s*"}}, {StreamPrefix: "*/a"}} {
+		_, err = store.ReadEvents(t.Context(), api.ReadEventsRequest{Filter: filter})
+		require.Equal(t, api.CodeUnavailable, api.CodeOf(err), "%+v", filter)
+	}
+	_, err = store.ListStreams(t.Context(), api.ListStreamsRequest{})
+	require.ErrorContains(t, err, "which this client has appended")
+	for _, request := range []api.ReadEventsRequest{
+		{Stale: true}, {Realm: "hq"}, {Filter: api.Filter{Origins: []string{"hq", "other"}}}, {Filter: api.Filter{StreamPrefix: "*/b"}},
+	} {
+		_, err = store.ReadEvents(t.Context(), request)
+		require.NoError(t, err, "%+v", request)
+	}
 
 	const manyStreamCount = 4200
 	for index := range manyStreamCount {

@@ -91,7 +91,8 @@ func (s *seenHistories) findHistory(stream string, version api.Version) api.Hist
 			return seen.answered
 		}
 	}
-	if replayed := realm.replayed.Load(); replayed != nil {
+	replayed := realm.replayed.Load()
+	if replayed != nil {
 		_, name := api.SplitStream(stream)
 		coversPrefix := realm.isFounding(replayed.history) || s.trustsBareVersions.Load()
 		if coversPrefix && strings.HasPrefix(name, replayed.namePrefix) || s.replayed.contains(stream) {
@@ -103,6 +104,12 @@ func (s *seenHistories) findHistory(stream string, version api.Version) api.Hist
 	case s.trustsBareVersions.Load():
 		return cmp.Or(first, api.CurrentHistory)
 	case s.answered.contains(stream):
+		return first
+	case !realm.hasChanged.Load():
+	// The stream may have been seen before the change. A bare version would be unchecked once an operator accepts those.
+	case replayed != nil && s.replayed.mayHaveForgotten(stream):
+		return replayed.history
+	case s.answered.mayHaveForgotten(stream):
 		return first
 	}
 	return 0

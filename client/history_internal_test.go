@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/knownissue"
 	"github.com/kolvana/realmlog/internal/log/history"
 	"github.com/kolvana/realmlog/internal/replay"
 )
@@ -81,6 +82,30 @@ func TestStreamSetKeepsOnlyItsRecentStreams(t *testing.T) {
 	}
 	require.False(t, set.contains("0"))
 	require.True(t, set.contains(strconv.Itoa(3*capacity-capacity/2)))
+}
+
+// After `restore accept-bare-versions`, a node would not check the version.
+func TestForgottenStreamKeepsItsHistoryAfterARestore(t *testing.T) {
+	for name, record := range map[string]func(*seenHistories, string){
+		"answer": func(seen *seenHistories, stream string) { seen.recordStream(stream, originalHistory) },
+		"replay": func(seen *seenHistories, stream string) { replayEvent(seen, "", stream, 2, originalHistory) },
+	} {
+		var seen seenHistories
+		for index := range 3 * streamSetShardCount * maxGenerationStreams {
+			record(&seen, "hq/"+strconv.Itoa(index))
+		}
+		require.Zero(t, findExpectedHistory(&seen, "hq/unseen", 2), "%s: the version may precede the only history that the client knows", name)
+		seen.recordStream("hq/other", restoredHistory)
+		require.Equal(t, originalHistory, findExpectedHistory(&seen, "hq/0", 2), name)
+	}
+}
+
+func TestKnownIssueVersionFromBeforeARestoreGetsTheHistoryOfALaterRead(t *testing.T) {
+	var seen seenHistories
+	// Two parts of a program read version 2, one before a restore that loses it, and one afterwards.
+	seen.recordStream("hq/stock", originalHistory)
+	seen.recordStream("hq/stock", restoredHistory)
+	knownissue.ExpectFailure(t, findExpectedHistory(&seen, "hq/stock", 2) != restoredHistory, "the append of the first part is checked against the restored history")
 }
 
 // The application may have the version of hq/stock from a process that ran before the restore.

@@ -12,7 +12,7 @@ import (
 func (c *Client) ReadLatest(ctx context.Context, request api.ReadLatestRequest) (api.LatestPage, error) {
 	filter := api.Filter{StreamPrefix: request.StreamPrefix}
 	if !request.Stale {
-		if err := c.awaitOwnAppends(ctx, filter.LiteralPrefix(), false); err != nil {
+		if err := c.awaitOwnAppends(ctx, &filter, false); err != nil {
 			return api.LatestPage{}, err
 		}
 	}

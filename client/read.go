@@ -38,7 +38,7 @@ func (c *Client) prepareStreamRead(ctx context.Context, request *api.ReadStreamR
 	if request.Stale || request.Wait && !request.Backward {
 		return nil
 	}
-	return c.awaitOwnAppends(ctx, request.Stream, true)
+	return c.awaitOwnAppends(ctx, &api.Filter{StreamPrefix: request.Stream}, true)
 }
 
 func (c *Client) takeStreamPage(stream string, message *pb.StreamPage) api.StreamPage {
@@ -76,21 +76,17 @@ func (c *Client) prepareReplay(ctx context.Context, request *api.ReadEventsReque
 	if request.Stale || request.Wait && !request.Backward {
 		return nil
 	}
-	prefix := request.Filter.LiteralPrefix()
-	realm := request.Realm
-	if origins := request.Filter.Origins; realm == "" && len(origins) == 1 && api.ValidateRealm(origins[0]) == nil {
-		realm = origins[0]
+	filter := request.Filter
+	if request.Realm != "" {
+		filter.Origins = []string{request.Realm}
 	}
-	if realm != "" && len(prefix) <= len(realm) {
-		prefix = realm + "/"
-	}
-	return c.awaitOwnAppends(ctx, prefix, false)
+	return c.awaitOwnAppends(ctx, &filter, false)
 }
 
 // ListStreams implements api.Store.
 func (c *Client) ListStreams(ctx context.Context, request api.ListStreamsRequest) (api.StreamList, error) {
 	if !request.Stale {
-		if err := c.awaitOwnAppends(ctx, request.Prefix, false); err != nil {
+		if err := c.awaitOwnAppends(ctx, &api.Filter{StreamPrefix: request.Prefix}, false); err != nil {
 			return api.StreamList{}, err
 		}
 	}

@@ -18,6 +18,7 @@ type streamSet [streamSetShardCount]streamSetShard
 type streamSetShard struct {
 	mutex             sync.Mutex
 	current, previous map[uint64]struct{}
+	hasForgotten      bool
 }
 
 // lockShard returns the locked shard of stream, and the hash of that name.
@@ -32,6 +33,7 @@ func (s *streamSet) add(stream string) {
 	shard, hash := s.lockShard(stream)
 	defer shard.mutex.Unlock()
 	if shard.current == nil || len(shard.current) >= maxGenerationStreams {
+		shard.hasForgotten = shard.previous != nil
 		shard.previous = shard.current
 		shard.current = map[uint64]struct{}{}
 	}
@@ -44,4 +46,11 @@ func (s *streamSet) contains(stream string) bool {
 	_, isCurrent := shard.current[hash]
 	_, isPrevious := shard.previous[hash]
 	return isCurrent || isPrevious
+}
+
+// mayHaveForgotten reports whether a false result of contains proves nothing for stream.
+func (s *streamSet) mayHaveForgotten(stream string) bool {
+	shard, _ := s.lockShard(stream)
+	defer shard.mutex.Unlock()
+	return shard.hasForgotten
 }
