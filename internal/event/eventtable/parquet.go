@@ -13,6 +13,9 @@ import (
 // maxRowGroupBytes bounds the uncompressed size of the events that the writer holds in memory.
 const maxRowGroupBytes = 64 << 20
 
+// parquetMagic starts every file.
+const parquetMagic = "PAR1"
+
 type parquetWriter struct {
 	file          *parquet.GenericWriter[row]
 	converter     rowConverter
@@ -31,7 +34,26 @@ func NewParquetWriter(output io.Writer) Writer {
 	for _, column := range []string{"data", "data_base64", "metadata", "metadata_base64"} {
 		options = append(options, parquet.SkipPageBounds(column), parquet.SkipPageStatistics(column))
 	}
-	return &parquetWriter{file: parquet.NewGenericWriter[row](output, options...)}
+	// The library writes nothing before its first row group, and some readers take 0 bytes for an empty table.
+	_, err := io.WriteString(output, parquetMagic)
+	return &parquetWriter{file: parquet.NewGenericWriter[row](&startedOutput{output, len(parquetMagic), err}, options...)}
+}
+
+// startedOutput discards the first writtenBytes, which output already has unless that write has failed with err.
+type startedOutput struct {
+	output       io.Writer
+	writtenBytes int
+	err          error
+}
+
+func (o *startedOutput) Write(data []byte) (int, error) {
+	if o.err != nil {
+		return 0, o.err
+	}
+	skippedBytes := min(o.writtenBytes, len(data))
+	o.writtenBytes -= skippedBytes
+	count, err := o.output.Write(data[skippedBytes:])
+	return skippedBytes + count, err
 }
 
 func (w *parquetWriter) WriteEvents(events []api.Event) error {

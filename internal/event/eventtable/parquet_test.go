@@ -3,6 +3,7 @@ package eventtable
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"testing"
 
 	"github.com/parquet-go/parquet-go"
@@ -28,4 +29,15 @@ func TestParquetHasOnlyCompressedPayloadsInCommonEncodings(t *testing.T) {
 	for _, column := range file.Metadata().RowGroups[0].Columns {
 		require.NotContains(t, column.MetaData.Encoding, format.DeltaLengthByteArray, column.MetaData.PathInSchema)
 	}
+}
+
+// Some readers take 0 bytes for an empty table, or omit such a file from a directory.
+func TestUnfinishedParquetFileIsNeitherEmptyNorValid(t *testing.T) {
+	var output bytes.Buffer
+	writer := NewParquetWriter(&output)
+	require.NotZero(t, output.Len(), "the process may be killed before its first page")
+	require.NoError(t, writer.WriteEvents([]api.Event{{Stream: "hq/a"}}))
+	require.ErrorIs(t, writer.Finish(io.ErrUnexpectedEOF), io.ErrUnexpectedEOF)
+	_, err := parquet.OpenFile(bytes.NewReader(output.Bytes()), int64(output.Len()))
+	require.Error(t, err)
 }
