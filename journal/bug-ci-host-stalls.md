@@ -58,7 +58,7 @@ With freezes of up to 5 s about every 10 s, the whole suite then had one failure
 and got the permanent error of a cut-off site. A read that was already on the link got `unavailable`.
 
 **Fix.** For 3 s after its uplink has ended, a node answers `unavailable`, which clients retry. The first `events_deleted` after a cut comes that much later.
-`TestDeletedReadFailsPermanentlyOnlyAfterTheUplinkHadTimeToReopen` failed before. A link that takes longer to return still ends a replay.
+`TestDeletedReadFailsPermanentlyOnlyAfterTheUplinkHadTimeToReopen` failed before. A link that took longer to return still ended a replay, until a [later fix](bug-slow-uplink-gives-events-deleted.md).
 
 ## The time of CI
 

@@ -206,7 +206,9 @@ func (c *coordinator) dialUplinks(ctx context.Context, now time.Time, view *plan
 			continue
 		}
 		uplink := dialer.uplink
-		address, due := dialer.Step(now, view.NeedsLink(uplink.Realm))
+		isNeeded := view.NeedsLink(uplink.Realm)
+		c.links.setUplinkNeeded(uplink.Realm, isNeeded)
+		address, due := dialer.Step(now, isNeeded)
 		if address != "" {
 			c.tasks.Go(func() { c.links.dialLink(ctx, dialRequest{uplink: uplink, address: address}) })
 		}

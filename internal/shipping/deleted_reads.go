@@ -33,7 +33,7 @@ func (s *Shipper) callUplink(ctx context.Context, request []byte) (_ []byte, fai
 		failures = errors.Join(failures, err)
 	}
 	if failures == nil && s.links.isUplinkReopening() {
-		return nil, peercall.MarkTransient(errors.New("the uplink has just ended"))
+		return nil, peercall.MarkTransient(errors.New("the uplink is being opened"))
 	}
 	return nil, cmp.Or(failures, machine.ErrNoUplink)
 }

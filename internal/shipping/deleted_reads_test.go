@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -46,4 +47,42 @@ func TestDeletedReadFailsPermanentlyOnlyAfterTheUplinkHadTimeToReopen(t *testing
 	})
 	require.ErrorIs(t, err, machine.ErrNoUplink)
 	require.GreaterOrEqual(t, time.Since(cutTime), lostRouteTimeout)
+}
+
+func TestDeletedReadIsRetryableUntilADialHasFailed(t *testing.T) {
+	t.Parallel()
+	hq := startRealm(t, Config{Realm: "hq"}, nil)
+	var isSlow, isCut atomic.Bool
+	dialsReleased := make(chan struct{})
+	site := startRealm(t, Config{Realm: "site", Uplinks: []Uplink{hq.makeUplink("hq")}}, func(conn net.Conn) net.Conn {
+		if isSlow.Load() {
+			select {
+			case <-dialsReleased:
+			case <-t.Context().Done():
+			}
+		}
+		if isCut.Load() {
+			_ = conn.Close()
+		}
+		return conn
+	})
+	callUplink := func() error {
+		_, err := site.callUplink(t.Context(), []byte{0})
+		return err
+	}
+	waitUntil(t, func() bool { return !site.view.Load().NeedsLink("hq") })
+	isSlow.Store(true)
+	// A dial that has started earlier can still replace the link.
+	waitUntil(t, func() bool {
+		for _, carried := range site.links.list() {
+			carried.Retire()
+		}
+		site.links.mutex.Lock()
+		defer site.links.mutex.Unlock()
+		return len(site.links.links) == 0 && time.Since(site.links.uplinkClosedAt) > lostRouteTimeout
+	})
+	require.ErrorIs(t, callUplink(), peercall.ErrTransient)
+	isCut.Store(true)
+	close(dialsReleased)
+	waitUntil(t, func() bool { return errors.Is(callUplink(), machine.ErrNoUplink) })
 }

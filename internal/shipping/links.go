@@ -29,6 +29,8 @@ type linkSet struct {
 	admitter plan.Admitter
 	// uplinkClosedAt is when a link that this node had dialed last ended.
 	uplinkClosedAt time.Time
+	// dialFailures has a key for each realm to which an uplink is needed. Its value is true once a dial has failed since then.
+	dialFailures sync.Map
 	// warnedAt has, by realm, when a failed dial was last logged.
 	warnedAt sync.Map
 	// addressBooks has the *plan.AddressBook of each uplink by realm.
@@ -59,11 +61,26 @@ func (l *linkSet) list() []*link.Link {
 	return l.links
 }
 
-// isUplinkReopening reports whether an uplink of this node has ended so recently that another may still replace it.
+// isUplinkReopening reports whether an uplink of this node has ended so recently that
+// another may still replace it, or whether one is needed and no dial for it has failed yet.
 func (l *linkSet) isUplinkReopening() bool {
+	for _, hasFailed := range l.dialFailures.Range {
+		if !hasFailed.(bool) {
+			return true
+		}
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return time.Since(l.uplinkClosedAt) < lostRouteTimeout
+}
+
+// setUplinkNeeded takes the result of plan.View.NeedsLink.
+func (l *linkSet) setUplinkNeeded(realm string, isNeeded bool) {
+	if isNeeded {
+		l.dialFailures.LoadOrStore(realm, false)
+	} else {
+		l.dialFailures.Delete(realm)
+	}
 }
 
 func (l *linkSet) listLinksTo(realm string) []*link.Link {
@@ -88,8 +105,10 @@ func (l *linkSet) findAddressBook(realm string) *plan.AddressBook {
 
 func (l *linkSet) dialLink(ctx context.Context, request dialRequest) {
 	realm := request.uplink.Realm
+	recordFailure := func() { l.dialFailures.CompareAndSwap(realm, false, true) }
 	attempt, err := link.Dial(ctx, l.shipper.config.Links, request.address, transport.Identity{Realm: realm, Node: request.node}, l.shipper.store.FormatVersion())
 	if err != nil {
+		recordFailure()
 		warnedAt, warned := l.warnedAt.Load(realm)
 		if ctx.Err() == nil && l.shipper.view.Load().NeedsLink(realm) && (!warned || time.Since(warnedAt.(time.Time)) > dialWarningInterval) {
 			l.warnedAt.Store(realm, time.Now())
@@ -98,6 +117,7 @@ func (l *linkSet) dialLink(ctx context.Context, request dialRequest) {
 		return
 	}
 	if !l.shipper.checkClaim(ctx, request, attempt.Claim) {
+		recordFailure()
 		attempt.Close()
 		return
 	}
@@ -113,6 +133,7 @@ func (l *linkSet) dialLink(ctx context.Context, request dialRequest) {
 		}
 		l.runLink(ctx, adopted)
 	} else {
+		recordFailure()
 		attempt.Close()
 	}
 }
@@ -164,6 +185,7 @@ func (l *linkSet) runLink(ctx context.Context, carried *link.Link) {
 	defer l.mutex.Unlock()
 	if carried.ID.Dialed {
 		l.uplinkClosedAt = time.Now()
+		l.dialFailures.Delete(carried.ID.Realm)
 	}
 	isClosed := func(other *link.Link) bool { return other == carried }
 	l.links = slices.DeleteFunc(slices.Clone(l.links), isClosed)
