@@ -148,6 +148,9 @@ func (r *appendRepeater) repeatSet(command *cobra.Command, directory discarded.D
 }
 
 func (r *appendRepeater) repeatAppend(ctx context.Context, store api.Store, parts []api.StreamAppend, refusals io.Writer) error {
+	if r.acceptsAnyVersion {
+		parts = r.omitSessionPart(parts)
+	}
 	for index, part := range parts {
 		if r.acceptsAnyVersion && !isStateStream(part.Stream) {
 			parts[index].ExpectedVersion = api.AnyVersion
@@ -171,9 +174,25 @@ func (r *appendRepeater) repeatAppend(ctx context.Context, store api.Store, part
 	return nil
 }
 
+// omitSessionPart removes the last part of an append of MQTT messages, which would refuse them once their device has reconnected.
+func (r *appendRepeater) omitSessionPart(parts []api.StreamAppend) []api.StreamAppend {
+	last := len(parts) - 1
+	if last < 1 || !isSessionStream(parts[last].Stream) {
+		return parts
+	}
+	if len(parts[last].Events) > 0 {
+		r.markRefused(parts[last:])
+	}
+	return parts[:last]
+}
+
 func (r *appendRepeater) recordRefusal(parts []api.StreamAppend, cause error, refusals io.Writer) {
 	r.RefusedCount++
 	fmt.Fprintln(refusals, "refused:", cause)
+	r.markRefused(parts)
+}
+
+func (r *appendRepeater) markRefused(parts []api.StreamAppend) {
 	if r.refusedStreams == nil {
 		r.refusedStreams = map[string]bool{}
 	}
@@ -185,5 +204,10 @@ func (r *appendRepeater) recordRefusal(parts []api.StreamAppend, cause error, re
 // isStateStream reports whether the events of stream are valid only at the version for which they were written.
 func isStateStream(stream string) bool {
 	realm, name := api.SplitStream(stream)
-	return strings.HasPrefix(stream, model.StreamPrefix(realm)) || strings.HasPrefix(name, api.ConsumerStreamPrefix)
+	return strings.HasPrefix(stream, model.StreamPrefix(realm)) || strings.HasPrefix(name, api.ConsumerStreamPrefix) || isSessionStream(stream)
+}
+
+func isSessionStream(stream string) bool {
+	_, name := api.SplitStream(stream)
+	return strings.HasPrefix(name, api.MQTTSessionPrefix)
 }

@@ -50,3 +50,20 @@ func TestDiscardedAppendsNeverOvertakeARefusedAppendOfTheirStream(t *testing.T) 
 	require.Equal(t, []string{"placed", "canceled", "reserved", "shipped"}, store.ids["hq/order"])
 	require.Equal(t, []string{"taken", "counted"}, store.ids["hq/stock"])
 }
+
+func TestDiscardedMQTTMessagesAreAppendedWithoutTheirSessionRecords(t *testing.T) {
+	const session = "hq/" + api.MQTTSessionPrefix + "1"
+	store := versionedStore{ids: map[string][]string{session: {"connected", "subscribed"}}}
+	repeater := appendRepeater{acceptsAnyVersion: true}
+	for _, parts := range [][]api.StreamAppend{
+		{
+			{Stream: "hq/reading", ExpectedVersion: api.AnyVersion, Events: []api.NewEvent{{ID: "reading"}}},
+			{Stream: session, ExpectedVersion: 0, Events: []api.NewEvent{{ID: "pending"}}},
+		},
+		{{Stream: session, ExpectedVersion: 1, Events: []api.NewEvent{{ID: "released"}}}},
+	} {
+		require.NoError(t, repeater.repeatAppend(t.Context(), store, parts, io.Discard))
+	}
+	require.Equal(t, map[string][]string{session: {"connected", "subscribed"}, "hq/reading": {"reading"}}, store.ids)
+	require.Equal(t, []int{1, 1}, []int{repeater.AppendedCount, repeater.RefusedCount})
+}

@@ -16,3 +16,9 @@ func TestOnlyAnExplicitOrRealmWideGrantWritesAnMQTTSession(t *testing.T) {
 		require.Equal(t, isAllowed, err == nil, "prefix %q", prefix)
 	}
 }
+
+func TestNoOtherRealmWritesAnMQTTSession(t *testing.T) {
+	rules := RemoteAppendRules(api.NewOpenRules("hq"))
+	require.NoError(t, rules.Authorize("site-01", []api.StreamAppend{{Stream: "hq/mqtt/dead-letter"}}))
+	require.Equal(t, api.CodePermissionDenied, api.CodeOf(rules.Authorize("site-01", []api.StreamAppend{{Stream: "hq/mqtt/session/1"}})))
+}
