@@ -7,7 +7,10 @@ import (
 )
 
 func (n *node) serveMQTT(ctx context.Context) error {
-	return mqttapi.Serve(ctx, n.wrapProtocolListener(n.listeners.mqtt), mqttapi.Config{
-		Settings: n.config.MQTT, Realm: n.config.Realm, Backend: n.backend, Authority: n.authority,
-	})
+	config := mqttapi.Config{Settings: n.config.MQTT, Realm: n.config.Realm, Backend: n.backend, Authority: n.authority}
+	if n.listeners.mqtt == nil {
+		mqttapi.CollectWills(ctx, config)
+		return nil
+	}
+	return mqttapi.Serve(ctx, n.wrapProtocolListener(n.listeners.mqtt), config)
 }

@@ -217,13 +217,10 @@ func (n *node) limitSocketBuffers(ctx context.Context) error {
 func (n *node) listComponents() []func(context.Context) error {
 	components := []func(context.Context) error{
 		n.authority.Run, n.directory.Run, n.audit.Run, n.store.Run, n.shipper.Run, n.orchestrator.Run, n.chunkStore.Run, n.serveGRPC, n.serveHTTP, n.releaseMemoryWhenIdle, n.limitSocketBuffers,
-		func(ctx context.Context) error { return n.peers.Serve(ctx, n.listeners.peer) },
+		n.serveMQTT, func(ctx context.Context) error { return n.peers.Serve(ctx, n.listeners.peer) },
 	}
 	if n.authority.RequiresCredentials() {
 		components = append(components, n.stopRevokedWorkers)
-	}
-	if n.listeners.mqtt != nil {
-		components = append(components, n.serveMQTT)
 	}
 	if n.listeners.link != nil {
 		components = append(components, func(ctx context.Context) error { return n.links.Serve(ctx, n.listeners.link) })

@@ -1,6 +1,9 @@
 package mqtt_test
 
 import (
+	"bytes"
+	"context"
+	"fmt"
 	"net"
 	"strings"
 	"testing"
@@ -10,7 +13,9 @@ import (
 	v3 "github.com/eclipse/paho.mqtt.golang/packets"
 	"github.com/stretchr/testify/require"
 
+	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/format"
+	"github.com/kolvana/realmlog/internal/node"
 	"github.com/kolvana/realmlog/test/harness"
 )
 
@@ -137,4 +142,52 @@ func TestWillsOutlastTheirNode(t *testing.T) {
 			persistent.receivePayloads("open")
 		})
 	}
+}
+
+func TestLeaderWithoutAnMQTTListenerStoresTheWillOfAFailedNode(t *testing.T) {
+	t.Parallel()
+	f := harness.Start(t, harness.Options{Shape: harness.Shape{HQNodes: 3}, MQTT: true, ConfigureNode: func(config *node.Config) {
+		if config.Node != "hq-1" {
+			config.Listen.MQTT = ""
+		}
+	}})
+	f.WaitForFormat("hq", format.V4)
+	f.WaitForReady(f.ListNodeNames("hq")...)
+	connectWithWill(t, f.Node("hq-1").MQTTAddress, "valve", true)
+	f.Kill("hq-1")
+	f.WaitForLeader("hq")
+	fixture{Fleet: f, t: t, store: f.NewClient("hq")}.requirePayloads("hq/valve", "online", "offline")
+}
+
+func TestConnectionThatIsReplacedAtItsOwnNodeStoresNoWill(t *testing.T) {
+	f := startFleet(t, harness.Options{})
+	f.WaitForFormat("hq", format.V4)
+	connectWithWill(t, f.address, "valve", true)
+	device := connectWithWill(t, f.address, "valve", true)
+	f.requirePayloads("hq/valve", "online", "online")
+	require.NoError(t, device.Close())
+	f.requirePayloads("hq/valve", "online", "online", "offline")
+}
+
+func TestWillOfAConnectionFromTheRollingUpgradeOutlastsItsNode(t *testing.T) {
+	f := startFleet(t, harness.Options{Shape: harness.Shape{HQNodes: 3}, Executable: harness.ReleaseBinary(t)})
+	f.WaitForFormat("hq", harness.ReleaseFormat)
+	f.ReplaceBinary(harness.BuildBinary(t), "hq-1")
+	f.WaitForReady(f.ListNodeNames("hq")...)
+	device := connectWithWill(t, f.address, "valve", true)
+	for _, name := range []string{"hq-2", "hq-3"} {
+		f.ReplaceBinary(harness.BuildBinary(t), name)
+		f.WaitForReady(f.ListNodeNames("hq")...)
+	}
+	f.WaitForFormat("hq", format.V4)
+	device.publish("reading", "1")
+	harness.WaitUntil(t, func(ctx context.Context) error {
+		page, err := f.store.ReadLatest(ctx, api.ReadLatestRequest{StreamPrefix: "hq/" + api.MQTTSessionPrefix})
+		if err == nil && !bytes.Contains(page.Events[0].Data, []byte(`"will"`)) {
+			return fmt.Errorf("the session record has no will: %s", page.Events[0].Data)
+		}
+		return err
+	})
+	f.Kill("hq-1")
+	f.requirePayloads("hq/valve", "online", "offline")
 }

@@ -25,6 +25,9 @@ var errUnknownPacketID = packet.Errorf(packet.PacketIDNotFound, "no stored messa
 // commitRequests is the committer's step. It ends the connection if it cannot answer all requests in order.
 func (c *connection) commitRequests(requests []*request) (isAnswered bool) {
 	err := c.answerRequests(requests)
+	if err == nil {
+		err = c.recordDueWill()
+	}
 	if err == nil && c.subscriptions.takeDueSave() {
 		err = c.saveSession(c.subscriptions.listStates())
 	}
@@ -42,9 +45,13 @@ func (c *connection) answerRequests(requests []*request) error {
 		}
 		count = max(count, 1)
 		var err error
-		if first := requests[0]; first.subscribe.Filters != nil {
+		first := requests[0]
+		if first.isWill {
+			c.unrecordedWill.Store(nil)
+		}
+		if first.subscribe.Filters != nil {
 			err = c.changeSubscriptions(first)
-		} else {
+		} else if !first.isWill || !c.isWillSuperseded() {
 			c.mapMessages(requests[:count])
 			err = c.commitMessages(requests[:count])
 		}

@@ -51,6 +51,8 @@ type connection struct {
 	// will, endsSession and isWillWithdrawn belong to the reader.
 	will                         *packet.Publish
 	endsSession, isWillWithdrawn bool
+	// unrecordedWill is the will of an open session until format version 4 permits its record.
+	unrecordedWill atomic.Pointer[recordedWill]
 	// awaitedConnectionID is that of the connection at another node for which the CONNECT has waited, or empty.
 	awaitedConnectionID string
 	// openedVersion is that of the record which has opened the session, and nil until then.

@@ -17,6 +17,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -56,6 +57,8 @@ type server struct {
 	warnings *rate.Limiter
 
 	clockSample clockSample
+	// recordsWills is true once the willCollector has seen format version 4.
+	recordsWills atomic.Bool
 
 	mutex sync.Mutex
 	// connections has the latest connection of each session stream.
@@ -65,10 +68,17 @@ type server struct {
 	endedSessions map[string][]string
 }
 
+func newServer(ctx context.Context, config Config) *server {
+	return &server{Config: config, lifetime: ctx, warnings: rate.NewLimiter(1, 10), connections: map[string]*connection{}, endedSessions: map[string][]string{}}
+}
+
+// CollectWills replaces Serve on a node without a listener, which must store the wills of failed nodes while it leads. It runs until ctx is done.
+func CollectWills(ctx context.Context, config Config) { newServer(ctx, config).collectWills(ctx) }
+
 // Serve accepts clients until ctx is done, and returns when their connections have ended.
 func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	ctx, cancel := context.WithCancel(ctx)
-	s := &server{Config: config, lifetime: ctx, warnings: rate.NewLimiter(1, 10), connections: map[string]*connection{}, endedSessions: map[string][]string{}}
+	s := newServer(ctx, config)
 	var handlers sync.WaitGroup
 	defer handlers.Wait()
 	defer cancel()
@@ -132,9 +142,10 @@ func (s *server) acceptClient(ctx context.Context, c *connection) error {
 	}
 	acceptance := c.configure(ctx, &connect, connectTime)
 	c.session.nodeName = status.Node
+	will := s.newRecordedWill(ctx, status.Node, connect.Will)
 	// A node of an earlier version can replace a clean session without a record.
 	if status.FormatVersion >= int(format.V4) {
-		c.session.will = s.newRecordedWill(ctx, status.Node, connect.Will)
+		c.session.will = will
 	}
 	if c.isAbandoned() {
 		return errAbandoned
@@ -148,6 +159,9 @@ func (s *server) acceptClient(ctx context.Context, c *connection) error {
 	c.subscriptions.resume(c.session.resumed, c.session.isPersistent)
 	acceptance.IsPersistent = c.session.isPersistent
 	c.writePackets(c.encoder.AppendAcceptance(nil, acceptance))
+	if c.session.will == nil {
+		c.unrecordedWill.Store(will)
+	}
 	return nil
 }
 

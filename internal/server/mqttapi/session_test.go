@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
 
@@ -66,6 +67,8 @@ func (b *memoryBackend) ReadStream(_ context.Context, request api.ReadStreamRequ
 		return api.StreamPage{}, errDeleted
 	case len(events) == 0:
 		return api.StreamPage{}, api.Errorf(api.CodeNotFound, "stream %q has no event", request.Stream)
+	case !request.Backward:
+		return api.StreamPage{Events: events[:1]}, nil
 	}
 	return api.StreamPage{Events: events[len(events)-1:]}, nil
 }
@@ -215,6 +218,21 @@ func TestDeviceThatReturnsWithAnotherClientIDHasNoWillStored(t *testing.T) {
 	require.Empty(t, f.backend.streams["hq/returned"])
 	require.Len(t, f.backend.streams["hq/shared"], 1, "only one of two devices has returned")
 	require.Len(t, f.backend.streams["hq/failed"], 1, "the other connection with this will precedes the failure")
+}
+
+func TestReturnedDeviceHasNoWillStoredAfterAnOutageOrADisconnect(t *testing.T) {
+	for _, hasScanned := range []bool{false, true} {
+		f := newSessionFixture(t)
+		for _, stream := range []string{"hq/connected", "hq/disconnected", "hq/failed"} {
+			f.registerConnection(f.requireConnection("hq-1", "", stream))()
+		}
+		f.registerConnection(f.requireConnection("hq-1", "", "hq/connected"))
+		f.requireConnection("hq-1", "", "hq/disconnected").withdrawWill()
+		f.runCollector(hasScanned)
+		assert.Empty(t, f.backend.streams["hq/connected"], "hasScanned %v", hasScanned)
+		assert.Empty(t, f.backend.streams["hq/disconnected"], "hasScanned %v", hasScanned)
+		assert.Len(t, f.backend.streams["hq/failed"], 1, "hasScanned %v", hasScanned)
+	}
 }
 
 func TestDeletedRecordDoesNotStopTheWillsOfOtherSessions(t *testing.T) {

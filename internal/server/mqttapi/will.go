@@ -12,6 +12,7 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/auth"
 	"github.com/kolvana/realmlog/internal/base/notify"
+	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/server/mqttapi/packet"
 )
 
@@ -48,6 +49,32 @@ func (s *server) newRecordedWill(ctx context.Context, nodeName string, will *pac
 		recorded.ID = mapped.ID
 	}
 	return recorded
+}
+
+// startWillRecords makes the connections from before format version 4 record their wills.
+func (s *server) startWillRecords() {
+	s.recordsWills.Store(true)
+	for _, c := range s.listConnections() {
+		if c.unrecordedWill.Load() != nil {
+			c.queue.wake()
+		}
+	}
+}
+
+// recordDueWill is a step of the committer.
+func (c *connection) recordDueWill() error {
+	if !c.server.recordsWills.Load() {
+		return nil
+	}
+	if will := c.unrecordedWill.Swap(nil); will != nil {
+		return c.commitSession(nil, c.session.pending, c.subscriptions.listStates(), will)
+	}
+	return nil
+}
+
+// isWillSuperseded reports whether the client has connected to this node again. If that CONNECT fails, the willCollector stores the recorded will.
+func (c *connection) isWillSuperseded() bool {
+	return c.session.will != nil && c.server.findConnection(c.session.stream) != c
 }
 
 // withdrawWill removes the will from the record if the client has sent a DISCONNECT, or its credentials are revoked.
@@ -89,13 +116,16 @@ func (w *willCollector) collect(ctx context.Context) error {
 	if err != nil || !status.Ready {
 		return err
 	}
+	if status.FormatVersion >= int(format.V4) {
+		w.startWillRecords()
+	}
 	liveNodes := w.listLiveNodes(&status)
 	isLeader := status.Leader == status.Node
-	isOrphaned := func(stream string, will *recordedWill) bool {
-		if will.Node == status.Node {
-			return w.findConnection(stream) == nil
+	isOrphaned := func(last *sessionWill) bool {
+		if last.record.Will.Node == status.Node {
+			return w.findConnection(last.stored.Stream) == nil
 		}
-		return isLeader && !slices.Contains(liveNodes, will.Node)
+		return isLeader && !slices.Contains(liveNodes, last.record.Will.Node)
 	}
 	if !isLeader {
 		liveNodes = []string{}
@@ -107,12 +137,15 @@ func (w *willCollector) collect(ctx context.Context) error {
 	}
 	w.scannedNodes = liveNodes
 	for stream, withdrawnIDs := w.takeEndedSession(); stream != ""; stream, withdrawnIDs = w.takeEndedSession() {
-		records, err := w.readLastRecord(ctx, stream)
-		orphans, _ := decodeWills(records, isOrphaned)
-		for _, orphan := range orphans {
-			orphan.isDiscarded = slices.Contains(withdrawnIDs, orphan.record.ConnectionID)
+		last, err := w.readRecordWill(ctx, newLastRecordRequest(stream))
+		if last != nil && isOrphaned(last) {
+			if last.isDiscarded = slices.Contains(withdrawnIDs, last.record.ConnectionID); !last.isDiscarded && last.canReturnWithAnotherID() {
+				err = w.scanSessions(ctx, status.Clock.Time, isOrphaned)
+			} else {
+				err = w.storeWill(ctx, last)
+			}
 		}
-		if err = cmp.Or(err, w.storeWills(ctx, orphans)); err != nil {
+		if err != nil {
 			w.addEndedSession(stream, withdrawnIDs)
 			return err
 		}

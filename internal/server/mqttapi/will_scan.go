@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
@@ -14,7 +15,7 @@ import (
 // maxReconnectAge covers the time from the failure of a node to the scan for its wills: a restart within orphanedWillDelay, and that delay.
 const maxReconnectAge = 3 * orphanedWillDelay
 
-// sessionWill is the last record of a session, which has a will.
+// sessionWill is a record of a session that has a will.
 type sessionWill struct {
 	// stored has no Data.
 	stored      api.Event
@@ -29,43 +30,55 @@ func (s *sessionWill) computeDigest() [sha256.Size]byte {
 	return sha256.Sum256(encodeJSON([]any{s.record.User, will}))
 }
 
-// decodeWills omits the records without a will.
-func decodeWills(lastRecords []api.Event, isOrphaned func(stream string, will *recordedWill) bool) (orphans, connected []*sessionWill) {
-	for _, stored := range lastRecords {
-		decoded := &sessionWill{stored: api.Event{NewEvent: api.NewEvent{Type: stored.Type}, Stream: stored.Stream, Version: stored.Version, Time: stored.Time}}
-		switch {
-		case json.Unmarshal(stored.Data, &decoded.record) != nil || decoded.record.Will == nil:
-		case isOrphaned(stored.Stream, decoded.record.Will):
-			orphans = append(orphans, decoded)
-		default:
-			connected = append(connected, decoded)
-		}
+// decodeWill returns nil for a record without a will.
+func decodeWill(stored *api.Event) *sessionWill {
+	decoded := &sessionWill{stored: api.Event{NewEvent: api.NewEvent{Type: stored.Type}, Stream: stored.Stream, Version: stored.Version, Time: stored.Time}}
+	if json.Unmarshal(stored.Data, &decoded.record) != nil || decoded.record.Will == nil {
+		return nil
 	}
-	return orphans, connected
+	return decoded
 }
+
+// canReturnWithAnotherID is true for a clean session, whose device may have an empty or random client ID.
+func (s *sessionWill) canReturnWithAnotherID() bool { return s.stored.Type == sessionEndedType }
 
 // scanSessions stores the orphaned wills of all sessions. A device with an empty or random client ID returns with another
 // session. So each recent first connection of a client ID discards one equal will of an earlier clean session.
-func (w *willCollector) scanSessions(ctx context.Context, realmTime time.Time, isOrphaned func(stream string, will *recordedWill) bool) error {
+func (w *willCollector) scanSessions(ctx context.Context, realmTime time.Time, isOrphaned func(*sessionWill) bool) error {
+	isRecent := func(stored *api.Event) bool { return realmTime.Sub(stored.Time) < maxReconnectAge }
 	var orphans []*sessionWill
-	reconnectTimes := map[[sha256.Size]byte][]time.Time{}
+	var recentStreams []string
 	err := w.visitLastRecords(ctx, func(records []api.Event) {
-		found, connected := decodeWills(records, isOrphaned)
-		orphans = append(orphans, found...)
-		for _, candidate := range connected {
-			if candidate.stored.Version == api.NoStream+1 && realmTime.Sub(candidate.stored.Time) < maxReconnectAge {
-				digest := candidate.computeDigest()
-				reconnectTimes[digest] = append(reconnectTimes[digest], candidate.stored.Time)
+		for index := range records {
+			if last := decodeWill(&records[index]); last != nil && isOrphaned(last) {
+				orphans = append(orphans, last)
+			} else if records[index].Type == sessionEndedType && isRecent(&records[index]) {
+				recentStreams = append(recentStreams, strings.Clone(records[index].Stream))
 			}
 		}
 	})
 	if err != nil {
 		return err
 	}
+	if !slices.ContainsFunc(orphans, (*sessionWill).canReturnWithAnotherID) {
+		recentStreams = nil
+	}
+	reconnectTimes := map[[sha256.Size]byte][]time.Time{}
+	for _, stream := range recentStreams {
+		// The last record has no will once the connection has ended.
+		first, err := w.readRecordWill(ctx, api.ReadStreamRequest{Stream: stream, Limit: 1, Stale: true})
+		if err != nil {
+			return err
+		}
+		if first != nil && isRecent(&first.stored) {
+			digest := first.computeDigest()
+			reconnectTimes[digest] = append(reconnectTimes[digest], first.stored.Time)
+		}
+	}
 	for _, orphan := range orphans {
 		digest := orphan.computeDigest()
 		times := reconnectTimes[digest]
-		if index := slices.IndexFunc(times, orphan.stored.Time.Before); index >= 0 && orphan.stored.Type == sessionEndedType {
+		if index := slices.IndexFunc(times, orphan.stored.Time.Before); index >= 0 && orphan.canReturnWithAnotherID() {
 			orphan.isDiscarded = true
 			reconnectTimes[digest] = slices.Delete(times, index, index+1)
 		}
@@ -97,7 +110,7 @@ func (w *willCollector) visitEachLastRecord(ctx context.Context, request api.Lis
 			return err
 		}
 		for _, listed := range list.Streams {
-			records, err := w.readLastRecord(ctx, listed.Stream)
+			records, err := w.readRecords(ctx, newLastRecordRequest(listed.Stream))
 			if err != nil {
 				return err
 			}
@@ -110,9 +123,22 @@ func (w *willCollector) visitEachLastRecord(ctx context.Context, request api.Lis
 	}
 }
 
-// readLastRecord returns no event if stream has none, or if it is deleted. Only format version 3 deletes one, and that records no will.
-func (w *willCollector) readLastRecord(ctx context.Context, stream string) ([]api.Event, error) {
-	page, err := w.Backend.ReadStream(ctx, api.ReadStreamRequest{Stream: stream, Backward: true, Limit: 1})
+func newLastRecordRequest(stream string) api.ReadStreamRequest {
+	return api.ReadStreamRequest{Stream: stream, Backward: true, Limit: 1}
+}
+
+// readRecordWill returns the will of the first record that readRecords returns, or nil.
+func (w *willCollector) readRecordWill(ctx context.Context, request api.ReadStreamRequest) (*sessionWill, error) {
+	records, err := w.readRecords(ctx, request)
+	if len(records) == 0 {
+		return nil, err
+	}
+	return decodeWill(&records[0]), err
+}
+
+// readRecords returns no event if the stream has none, or if they are deleted. Only format version 3 deletes a last one, and that records no will.
+func (w *willCollector) readRecords(ctx context.Context, request api.ReadStreamRequest) ([]api.Event, error) {
+	page, err := w.Backend.ReadStream(ctx, request)
 	if api.CodeOf(err) == api.CodeNotFound || event.IsDeleted(err) || event.IsLost(err) {
 		return nil, nil
 	}
