@@ -41,29 +41,35 @@ func TestImportSkipsOnlyExpiredLinesThatAreStored(t *testing.T) {
 	for _, stream := range streams {
 		require.Zero(t, importLines(stream.name, stream.storedLines...).ExitCode)
 	}
-	local.deleteCurrentEvents(placedSite)
-	for _, stream := range streams {
-		result := importLines(stream.name, stream.storedLines...)
-		require.Zero(t, result.ExitCode, result.Stderr)
-		result = importLines(stream.name, stream.newLines...)
-		assert.Equal(t, 1, result.ExitCode, "%s: %s", stream.name, result.Stdout)
-		assert.Contains(t, result.Stderr, fmt.Sprintf("line %d: event_id_expired: no deleted event", len(stream.newLines)), stream.name)
-	}
-
-	local.Cut(placedSite)
-	for _, stream := range streams {
-		var result harness.CommandResult
+	writer := local.deleteCurrentEvents(placedSite)
+	importUntilDecided := func(name string, lines []string) (result harness.CommandResult) {
 		harness.WaitUntil(t, func(context.Context) error {
-			if result = importLines(stream.name, stream.storedLines...); strings.Contains(result.Stderr, string(api.CodeUnavailable)) {
+			if result = importLines(name, lines...); strings.Contains(result.Stderr, string(api.CodeUnavailable)) {
 				return errors.New(result.Stderr)
 			}
 			return nil
 		})
-		if stream.isIDSpecific {
-			require.Zero(t, result.ExitCode, result.Stderr)
+		return result
+	}
+
+	// The cut precedes every read, because the site caches the deleted events that it has read.
+	local.Cut(placedSite)
+	for _, stream := range streams {
+		if result := importUntilDecided(stream.name, stream.storedLines); stream.isIDSpecific {
+			assert.Zero(t, result.ExitCode, result.Stderr)
 		} else {
-			require.Regexp(t, `line 1: .*also refuses new IDs.*events_deleted`, result.Stderr)
-			require.Equal(t, 1, result.ExitCode)
+			assert.Regexp(t, `line 1: .*also refuses new IDs.*events_deleted`, result.Stderr, stream.name)
+			assert.Equal(t, 1, result.ExitCode, stream.name)
 		}
+	}
+	local.Heal(placedSite)
+	writer.appendEvents(1)
+	local.WaitForMirror("hq", placedSite)
+	for _, stream := range streams {
+		result := importUntilDecided(stream.name, stream.storedLines)
+		assert.Zero(t, result.ExitCode, result.Stderr)
+		result = importUntilDecided(stream.name, stream.newLines)
+		assert.Equal(t, 1, result.ExitCode, "%s: %s", stream.name, result.Stdout)
+		assert.Contains(t, result.Stderr, fmt.Sprintf("line %d: event_id_expired: no deleted event", len(stream.newLines)), stream.name)
 	}
 }
