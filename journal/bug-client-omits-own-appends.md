@@ -10,4 +10,4 @@
 
 **Test.** `TestUnmirroredAppendFailsOnlyTheReadsThatWouldOmitIt`.
 
-**Cost.** If a site is cut off between its acknowledgement and the shipping of that append, this client needs stale reads or an origin filter until it returns. Subscriptions are unaffected.
+**Cost.** While that append waits behind a cut or a backlog, this client needs stale reads or an origin filter. Subscriptions are unaffected.
