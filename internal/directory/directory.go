@@ -38,8 +38,10 @@ type Config struct {
 	// Authority is the realm that publishes. It may be Realm.
 	Authority string
 	// Standby, unless empty, is the realm that can be promoted to the authority. It receives every record.
-	Standby     string
-	Credentials Credentials
+	Standby string
+	// RelayedRealms has, by linked realm, the third realms that this one mirrors through it, or "*".
+	RelayedRealms map[string][]string
+	Credentials   Credentials
 	// Path is the file in FS that keeps the records through a restart.
 	FS   vfs.FS
 	Path string

@@ -104,6 +104,15 @@ type audience struct {
 	receivesAll bool
 	// dataCentres has the authority and its standby, if any.
 	dataCentres []string
+	// relayedRealms has the patterns of the realms that this one reaches through it.
+	relayedRealms []string
+}
+
+// relaysUser reports whether a realm that has or had user may get its records only through the audience.
+func (a audience) relaysUser(user *pb.User) bool {
+	return user != nil && slices.ContainsFunc(a.relayedRealms, func(realm string) bool {
+		return realm == "*" || api.MatchRealm(user.Realms, realm) || api.MatchRealm(user.FormerRealms, realm)
+	})
 }
 
 // mayWithdrawAuthorityUser reports whether user replaces a version that was valid at the authority.
@@ -118,7 +127,7 @@ func (a audience) selectView(r *record) *record {
 	switch {
 	case a.receivesAll, r.entry.GetRevocation() != nil, api.MatchRealm(user.GetRealms(), a.realm):
 		return r
-	case setting != nil && api.MatchRealm([]string{setting.Realms}, a.realm), api.MatchRealm(user.GetFormerRealms(), a.realm), a.mayWithdrawAuthorityUser(user):
+	case setting != nil && api.MatchRealm([]string{setting.Realms}, a.realm), api.MatchRealm(user.GetFormerRealms(), a.realm), a.mayWithdrawAuthorityUser(user), a.relaysUser(user):
 		return r.omitPassword()
 	}
 	return nil

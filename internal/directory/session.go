@@ -65,9 +65,10 @@ type session struct {
 func (d *Directory) Exchange(ctx context.Context, remote transport.Identity, stream Stream, onSynchronized func()) error {
 	s := &session{directory: d, remote: remote, stream: stream, sendDue: make(chan struct{}, 1), queued: map[string]*record{}}
 	s.audience = audience{
-		realm:       remote.Realm,
-		receivesAll: remote.Realm == d.config.Realm || remote.Realm == d.config.Authority || remote.Realm == d.config.Standby,
-		dataCentres: []string{d.config.Authority, d.config.Standby},
+		realm:         remote.Realm,
+		receivesAll:   remote.Realm == d.config.Realm || remote.Realm == d.config.Authority || remote.Realm == d.config.Standby,
+		dataCentres:   []string{d.config.Authority, d.config.Standby},
+		relayedRealms: d.config.RelayedRealms[remote.Realm],
 	}
 	d.mutex.Lock()
 	d.sessions[s] = struct{}{}

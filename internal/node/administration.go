@@ -32,9 +32,13 @@ func (c Config) resolveAuthority() string {
 // openDirectory requires the store, which locks the data directory.
 func (n *node) openDirectory() {
 	config := n.config
+	relayedRealms := map[string][]string{}
+	for _, uplink := range config.Uplinks {
+		relayedRealms[uplink.Realm] = uplink.Mirrors
+	}
 	n.directory = directory.Open(directory.Config{
 		Realm: config.Realm, Node: config.Node, Authority: config.resolveAuthority(), Standby: config.describeFailover().Standby,
-		Credentials: n.authority, FS: &n.environment.disk, Path: filepath.Join(config.DataDirectory, directory.FileName),
+		RelayedRealms: relayedRealms, Credentials: n.authority, FS: &n.environment.disk, Path: filepath.Join(config.DataDirectory, directory.FileName),
 	})
 	if n.authority.RequiresCredentials() {
 		n.audit = audit.NewTrail(config.Realm, config.Node, n.store.CommitExportRecords)
