@@ -31,6 +31,8 @@ type HealthProblem struct {
 	// Kind is a fixed identifier, such as node_unreachable.
 	Kind    string `json:"kind"`
 	Message string `json:"message"`
+	// InvitedNodeCount is set only for awaiting_nodes, in the status of the node itself.
+	InvitedNodeCount uint32 `json:"invited_node_count,omitempty"`
 }
 
 // NodeHealth describes one member. The fields after Serving are zero unless it has answered.

@@ -4,7 +4,11 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"log/slog"
 	"os"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/kolvana/realmlog/internal/auth/certs"
 	"github.com/kolvana/realmlog/internal/auth/published"
@@ -45,6 +49,14 @@ func (f TLSFiles) loadKeyPair() (tls.Certificate, error) {
 		return tls.Certificate{}, err
 	}
 	return tls.X509KeyPair(chain, []byte(f.KeyPEM))
+}
+
+const expiryWarningPeriod, expiryWarningInterval = 30 * 24 * time.Hour, 24 * time.Hour
+
+// isIssuedByHand is false for a node, whose expiry is a health problem, and for an enrolled worker, which has grants and renews by itself.
+func isIssuedByHand(certificate *x509.Certificate) bool {
+	subject, _ := certs.ParseSubject(certificate)
+	return subject.Kind == certs.KindClient && len(certs.ParseGrants(certificate)) == 0
 }
 
 // reloadRoots returns a copy of config, which may be nil. If that is from LoadTLS, the copy has the roots that its file has now.
@@ -90,10 +102,16 @@ func LoadTLS(files TLSFiles) (*tls.Config, error) {
 	if files.Certificate == "" && files.Key == "" {
 		return config, nil
 	}
+	expiryWarning := &rate.Sometimes{Interval: expiryWarningInterval}
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 		pair, err := files.loadKeyPair()
 		if err != nil {
 			return nil, fmt.Errorf("load %s and %s: %w", files.Certificate, files.Key, err)
+		}
+		if leaf := pair.Leaf; leaf != nil && isIssuedByHand(leaf) && time.Until(leaf.NotAfter) < expiryWarningPeriod {
+			expiryWarning.Do(func() {
+				slog.Warn("the client certificate expires soon or has expired; issue another with `realmlog cert client`", "path", files.Certificate, "expires", leaf.NotAfter)
+			})
 		}
 		return &pair, nil
 	}

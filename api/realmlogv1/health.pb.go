@@ -111,11 +111,13 @@ func (x *RealmHealth) GetBuilds() *BuildHealth {
 
 // HealthProblem is one reason why a realm is not healthy.
 type HealthProblem struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Kind          string                 `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
-	Message       string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Kind    string                 `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	Message string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	// Set only for awaiting_nodes, in the status of the node itself.
+	InvitedNodeCount uint32 `protobuf:"varint,3,opt,name=invited_node_count,json=invitedNodeCount,proto3" json:"invited_node_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *HealthProblem) Reset() {
@@ -160,6 +162,13 @@ func (x *HealthProblem) GetMessage() string {
 		return x.Message
 	}
 	return ""
+}
+
+func (x *HealthProblem) GetInvitedNodeCount() uint32 {
+	if x != nil {
+		return x.InvitedNodeCount
+	}
+	return 0
 }
 
 // NodeHealth describes one member.
@@ -384,10 +393,11 @@ const file_realmlogv1_health_proto_rawDesc = "" +
 	"\x05nodes\x18\x03 \x03(\v2\x17.realmlog.v1.NodeHealthR\x05nodes\x12<\n" +
 	"\fclock_offset\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\vclockOffset\x12\x14\n" +
 	"\x05forks\x18\x05 \x03(\tR\x05forks\x120\n" +
-	"\x06builds\x18\x06 \x01(\v2\x18.realmlog.v1.BuildHealthR\x06builds\"=\n" +
+	"\x06builds\x18\x06 \x01(\v2\x18.realmlog.v1.BuildHealthR\x06builds\"k\n" +
 	"\rHealthProblem\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xc6\x03\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\x12,\n" +
+	"\x12invited_node_count\x18\x03 \x01(\rR\x10invitedNodeCount\"\xc6\x03\n" +
 	"\n" +
 	"NodeHealth\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +

@@ -19,12 +19,12 @@ type AnonymousProtocol struct {
 	Serve func(ctx context.Context, conn *tls.Conn)
 }
 
-// NodeSecurityWith is NodeSecurity for a port that also serves protocol.
-func (a *Authority) NodeSecurityWith(protocol AnonymousProtocol) transport.Security {
+// NodeSecurityWith is NodeSecurity for a port that also serves protocol. The parameter keys may be nil.
+func (a *Authority) NodeSecurityWith(protocol AnonymousProtocol, keys KeyChecker) transport.Security {
 	if a.config.TLS == nil {
 		return nil
 	}
-	return nodeSecurity{authority: a, anonymous: protocol}
+	return nodeSecurity{authority: a, anonymous: protocol, keys: keys}
 }
 
 // selectConfig returns nil unless the client asks for p. It appends the roots to the node's chain, because

@@ -3,6 +3,7 @@ package auth
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"net"
 	"time"
 
@@ -48,11 +49,21 @@ func (a *Authority) CheckKeyPair(config Config) (time.Time, error) {
 }
 
 // NodeSecurity returns mutual TLS for connections between nodes, or nil without TLS.
-func (a *Authority) NodeSecurity() transport.Security { return a.NodeSecurityWith(AnonymousProtocol{}) }
+func (a *Authority) NodeSecurity() transport.Security {
+	return a.NodeSecurityWith(AnonymousProtocol{}, nil)
+}
+
+// KeyChecker decides about the nodes whose valid certificate proves too little. Its methods take a path to a root.
+type KeyChecker interface {
+	// NeedsKeyCheck must not block.
+	NeedsKeyCheck(path []*x509.Certificate) bool
+	CheckKey(ctx context.Context, path []*x509.Certificate) error
+}
 
 type nodeSecurity struct {
 	authority *Authority
 	anonymous AnonymousProtocol
+	keys      KeyChecker
 }
 
 func (s nodeSecurity) SecureClient(ctx context.Context, socket net.Conn) (net.Conn, transport.Identity, error) {
@@ -91,14 +102,30 @@ func (s nodeSecurity) runHandshake(
 		return nil, transport.Identity{}, transport.ErrOtherProtocol
 	}
 	chain := conn.ConnectionState().PeerCertificates
+	needsKeyCheck, err := s.checkKey(ctx, current, chain)
+	if err != nil {
+		return nil, transport.Identity{}, err
+	}
 	release := s.authority.trackSession(current, &session{
 		isValid: func(loaded *snapshot) bool {
 			_, err := loaded.verifyNode(chain)
-			return err == nil
+			return err == nil && !needsKeyCheck()
 		},
 		end: func() { _ = socket.Close() },
 	})
 	return &nodeConn{Conn: conn, release: release}, identity, nil
+}
+
+// checkKey returns a function that reports whether a check has become necessary since. The next connection then gets it.
+func (s nodeSecurity) checkKey(ctx context.Context, current *snapshot, chain []*x509.Certificate) (needsKeyCheck func() bool, _ error) {
+	verified, err := current.verifyAgainstFiles(chain)
+	switch {
+	case err != nil || s.keys == nil:
+		return func() bool { return false }, err
+	case s.keys.NeedsKeyCheck(verified.path):
+		return func() bool { return false }, s.keys.CheckKey(ctx, verified.path)
+	}
+	return func() bool { return s.keys.NeedsKeyCheck(verified.path) }, nil
 }
 
 type nodeConn struct {

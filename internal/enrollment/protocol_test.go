@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"io"
 	"net"
 	"path/filepath"
 	"sync"
@@ -27,7 +28,7 @@ import (
 func serveLinkPort(t *testing.T, authority *auth.Authority, serve func(context.Context, *tls.Conn)) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	endpoint := &transport.Endpoint{Security: authority.NodeSecurityWith(auth.AnonymousProtocol{Name: enrollment.ProtocolName, Serve: serve})}
+	endpoint := &transport.Endpoint{Security: authority.NodeSecurityWith(auth.AnonymousProtocol{Name: enrollment.ProtocolName, Serve: serve}, nil)}
 	var server sync.WaitGroup
 	server.Go(func() { _ = endpoint.Serve(t.Context(), listener) })
 	t.Cleanup(server.Wait)
@@ -225,4 +226,36 @@ func TestNodeThatLacksTheNewRootUndoesNoRotation(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, h.issuer.Roots().ListFingerprints(), list.Machines[1].TrustedRoots)
 	require.Equal(t, list.Machines[1].TrustedRoots[0], list.Machines[1].Root)
+}
+
+func TestOpenLinkOfAForgedNodeEndsWithTheRevocationOfItsIssuingNode(t *testing.T) {
+	h := newHeadquarters(t)
+	issuer, err := certs.ReadIntermediate(filepath.Join(h.directory, "hq-2", "issuer.pem"))
+	require.NoError(t, err)
+	chain, err := issuer.Sign(certs.Leaf{Subject: certs.Subject{Realm: "site-1", Kind: certs.KindNode, Name: "forged"}, IssueTime: time.Now()}, issuer.Key.Public(), time.Now().Add(day))
+	require.NoError(t, err)
+	keyPair := tls.Certificate{PrivateKey: issuer.Key}
+	for _, certificate := range chain {
+		keyPair.Certificate = append(keyPair.Certificate, certificate.Raw)
+	}
+	connect := func() (net.Conn, error) {
+		local, remote := net.Pipe()
+		t.Cleanup(func() { _ = remote.Close() })
+		go func() {
+			_, _ = io.Copy(io.Discard, tls.Client(remote, &tls.Config{Certificates: []tls.Certificate{keyPair}, InsecureSkipVerify: true}))
+		}()
+		conn, _, err := h.authority.NodeSecurityWith(auth.AnonymousProtocol{}, h.nodes[0]).SecureServer(t.Context(), local)
+		return conn, err
+	}
+	open, err := connect()
+	require.NoError(t, err)
+	require.NoError(t, h.revoke("hq/hq-2"))
+	_, err = open.Write([]byte{0})
+	require.ErrorIs(t, err, io.ErrClosedPipe)
+	_, err = connect()
+	require.ErrorContains(t, err, "only a recorded machine")
+
+	h.lossPosition, h.lossTime = 1, time.Now()
+	_, err = connect()
+	require.NoError(t, err, "a restore may have lost the record")
 }

@@ -28,10 +28,7 @@ func (s *Service) renew(ctx context.Context, chain []*x509.Certificate, request 
 	keyHash := computeHash(path[0].RawSubjectPublicKeyInfo)
 	var issuerErr error
 	if s.isOfRevokedNode(path[1]) {
-		err := s.updateSite(ctx, leaf.Realm, func(record *site) ([]api.StreamAppend, error) {
-			_, err := record.findByKey(leaf.Name, keyHash)
-			return nil, err
-		})
+		err := s.findRecordedKey(ctx, path[0])
 		const format = "the certificate is from a revoked node of headquarters, so it is renewed only for a recorded machine: %v"
 		switch {
 		case api.CodeOf(err) == api.CodeNotFound && request.AcceptsIssuerError && s.mayHaveLostRecords(path[1]):

@@ -8,7 +8,7 @@
 //  3. No private key leaves the machine that has created it.
 //  4. No name is given to two machines, even if a restore or promotion has lost the record of the first.
 //  5. No invitation outlasts a restore or promotion that may have lost its use or its cancellation.
-//  6. What the intermediate of a revoked node has signed is renewed only for a recorded key.
+//  6. What the intermediate of a revoked node has signed is renewed, and links with headquarters, only for a recorded key.
 package enrollment
 
 import (

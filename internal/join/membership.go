@@ -161,9 +161,21 @@ func (m *Machine) fetchMembers(ctx context.Context) ([]api.Member, error) {
 			}
 		}
 		members = append(members, describeMembers(status)...)
-		return nil
+		return m.adoptInitialNodeCount(status)
 	})
 	return members, err
+}
+
+// adoptInitialNodeCount makes the node await as many nodes as the member with status does. Headquarters may have lost that count.
+func (m *Machine) adoptInitialNodeCount(status api.Status) error {
+	return m.updateState(func(state *State) {
+		for _, problem := range status.Problems {
+			if problem.InvitedNodeCount > state.Admission.GetInitialNodeCount() {
+				state.Admission = proto.CloneOf(state.Admission)
+				state.Admission.InitialNodeCount = new(problem.InvitedNodeCount)
+			}
+		}
+	})
 }
 
 func sharesAddress(a, b api.Member) bool {

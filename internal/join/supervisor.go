@@ -136,6 +136,9 @@ func (m *Machine) CheckVoters(listMembers func() []api.Member) error {
 	return nil
 }
 
+// GetInitialNodeCount implements node.Supervisor.
+func (m *Machine) GetInitialNodeCount() uint32 { return m.State().Admission.GetInitialNodeCount() }
+
 // ListProblems implements node.Supervisor.
 func (m *Machine) ListProblems() (problems []api.HealthProblem) {
 	m.mutex.Lock()

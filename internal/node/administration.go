@@ -23,7 +23,8 @@ func (c Config) resolveAuthority() string {
 			}
 		}
 	}
-	if len(c.Uplinks) == 1 {
+	// A realm that enrolls sites may dial one, as a relay.
+	if len(c.Uplinks) == 1 && c.Enrollment == nil {
 		return c.Uplinks[0].Realm
 	}
 	return c.Realm

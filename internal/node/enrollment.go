@@ -141,7 +141,7 @@ func (n *node) openEnrollment() error {
 		},
 		ListHistories: n.listHistories, FindLossPosition: n.findLossPosition, Revoke: n.revokeReplacedMachine, LoadRevocations: n.directory.LoadLog,
 	})
-	n.links.Security = n.authority.NodeSecurityWith(auth.AnonymousProtocol{Name: enrollment.ProtocolName, Serve: n.enrollment.ServeConn})
+	n.links.Security = n.authority.NodeSecurityWith(auth.AnonymousProtocol{Name: enrollment.ProtocolName, Serve: n.enrollment.ServeConn}, n.enrollment)
 	return nil
 }
 

@@ -65,3 +65,12 @@ func TestTemplateMayNameTheEnrolledSiteAmongItsMirrors(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []string{"site-03"}, config.Uplinks[0].Mirrors)
 }
+
+func TestUplinkDoesNotManageARealmThatEnrollsSites(t *testing.T) {
+	config, err := loadEnrollingConfig(t, "")
+	require.NoError(t, err)
+	config.Failover, config.Uplinks = nil, []Uplink{{Realm: "site-1"}}
+	require.Equal(t, "hq", config.resolveAuthority())
+	config.Enrollment = nil
+	require.Equal(t, "site-1", config.resolveAuthority())
+}

@@ -20,6 +20,8 @@ type Supervisor interface {
 	FindUplink(realm string) *Uplink
 	// CheckVoters returns the refusal of appends while a new realm has too few voters. It precedes every append.
 	CheckVoters(listMembers func() []api.Member) error
+	// GetInitialNodeCount returns the count of invited nodes from which CheckVoters derives its requirement.
+	GetInitialNodeCount() uint32
 	ListProblems() []api.HealthProblem
 }
 
@@ -96,7 +98,9 @@ func (n *node) listProblems() []api.HealthProblem {
 		problems = append(problems, n.config.Supervisor.ListProblems()...)
 	}
 	if err := n.checkVoters(); err != nil {
-		problems = append(problems, api.HealthProblem{Kind: health.AwaitingNodes, Message: api.AsError(err, api.CodeInternal).Message})
+		problems = append(problems, api.HealthProblem{
+			Kind: health.AwaitingNodes, Message: api.AsError(err, api.CodeInternal).Message, InvitedNodeCount: n.config.Supervisor.GetInitialNodeCount(),
+		})
 	}
 	for index, problem := range problems {
 		problems[index].Message = fmt.Sprintf("%.*s", maxMessageLength, problem.Message)

@@ -31,6 +31,8 @@ type fixture struct {
 	*harness.Fleet
 	t            *testing.T
 	headquarters *client.Client
+	// realm is the site that the methods invite, list and append to.
+	realm string
 }
 
 // startHeadquarters returns a fleet that has intermediate CAs, and no site.
@@ -38,7 +40,7 @@ func startHeadquarters(t *testing.T, shape harness.Shape) fixture {
 	t.Parallel()
 	shape.Nodes = 1
 	options := harness.Options{Shape: shape, TLS: true, Enrollment: &enrollment.Settings{CheckInterval: time.Second}}
-	f := fixture{Fleet: harness.Start(t, options), t: t}
+	f := fixture{Fleet: harness.Start(t, options), t: t, realm: site}
 	f.headquarters = f.NewClient("hq")
 	f.delegate("hq")
 	return f
@@ -61,6 +63,20 @@ func (f fixture) delegate(realm string) {
 	f.runUntilSuccess(realm, "cert", "delegate", "--dir", string(f.Certificates()))
 }
 
+// restoreBackup empties hq-1 first. The sites resend their events.
+func (f fixture) restoreBackup(path string) {
+	f.Wipe("hq-1")
+	f.Restart("hq-1")
+	harness.WaitUntil(f.t, func(context.Context) error {
+		// An earlier attempt may have succeeded without an answer.
+		if result := f.RunCommand("hq", "restore", path, "--yes", "--ignore-copies", "site-*"); result.ExitCode != 0 && !strings.Contains(result.Stderr, "already founded") {
+			return fmt.Errorf("restore: %s", result.Stderr)
+		}
+		return nil
+	})
+	f.delegate("hq")
+}
+
 func (f fixture) runCert(arguments ...string) {
 	f.t.Helper()
 	result := harness.RunCommand(f.t, append([]string{"cert", "--dir", string(f.Certificates())}, arguments...)...)
@@ -68,7 +84,7 @@ func (f fixture) runCert(arguments ...string) {
 }
 
 func (f fixture) invite(flags ...string) (token string) {
-	return f.runUntilSuccess("hq", append([]string{"site", "invite", site}, flags...)...)
+	return f.runUntilSuccess("hq", append([]string{"site", "invite", f.realm}, flags...)...)
 }
 
 // machine is a directory, into which the test copies nothing, and the process that runs in it.
@@ -140,7 +156,7 @@ func (f fixture) waitForMachines(count int, conditions ...func(api.Machine) bool
 	f.t.Helper()
 	conditions = append(conditions, func(listed api.Machine) bool { return listed.Joined })
 	harness.WaitUntil(f.t, func(ctx context.Context) error {
-		list, err := f.headquarters.ListMachines(ctx, api.MachineListRequest{Realm: site})
+		list, err := f.headquarters.ListMachines(ctx, api.MachineListRequest{Realm: f.realm})
 		machines = list.Machines
 		for _, condition := range conditions {
 			if len(machines) != count || slices.ContainsFunc(machines, func(listed api.Machine) bool { return !condition(listed) }) {
@@ -181,7 +197,7 @@ type load struct {
 func (f fixture) startLoad(store api.Store) *load {
 	ctx, cancel := context.WithCancel(f.t.Context())
 	var writer sync.WaitGroup
-	running := &load{stream: site + "/readings/" + api.NewID(), stop: func() { cancel(); writer.Wait() }}
+	running := &load{stream: f.realm + "/readings/" + api.NewID(), stop: func() { cancel(); writer.Wait() }}
 	f.t.Cleanup(running.stop)
 	writer.Go(func() {
 		for id := api.NewID(); notify.Sleep(ctx, 10*time.Millisecond) == nil; {

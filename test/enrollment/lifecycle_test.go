@@ -182,3 +182,19 @@ func TestPlannedSwitchNeedsTheOtherCertificateAndKeepsInvitations(t *testing.T) 
 	f.startNewNode(token)
 	f.waitForMachines(1)
 }
+
+func TestLaterNodeAwaitsTheInvitedNodesAlthoughHeadquartersHasLostTheirCount(t *testing.T) {
+	f := startHeadquarters(t, harness.Shape{HQNodes: 1})
+	backup := filepath.Join(t.TempDir(), "hq.backup")
+	f.runUntilSuccess("hq", "backup", backup)
+	f.startNewNode(f.invite("--nodes", "5"))
+	f.waitForMachines(1)
+	f.restoreBackup(backup)
+	f.waitForMachines(1)
+	second := f.startNewNode(f.invite("--nodes", "4"))
+	f.waitForMachines(2)
+	f.requireRefusedAppend(second, "accepts appends once 4 have joined, but has 2")
+
+	f.runUntilSuccess("hq", "site", "cancel", site)
+	f.waitForReplay(f.startLoad(f.connect(second)))
+}

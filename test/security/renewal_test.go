@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -111,5 +112,14 @@ func TestClientUsesItsRenewedCertificateAsSoonAsThePreviousOneIsRefused(t *testi
 			require.NotEqual(t, api.CodeUnauthenticated, api.CodeOf(err), err)
 			return err
 		})
+	}
+}
+
+func TestCommandWarnsBeforeItsCertificateExpires(t *testing.T) {
+	f := startFleet(t, harness.Options{})
+	for validity, isWarningExpected := range map[string]bool{"700h": true, "750h": false} {
+		f.runCert("client", "admin", "--realm", "hq", "--validity", validity)
+		result := harness.RunCommand(t, "status", "--endpoint", f.Realm("hq").Endpoints()[0], "--ca", f.Certificates().AdminLogin().CA, "--cert", f.locateCertificate("hq", "client-admin"))
+		require.Equal(t, isWarningExpected, strings.Contains(result.Stderr, "expires soon"), result.Stderr)
 	}
 }
