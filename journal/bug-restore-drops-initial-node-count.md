@@ -6,7 +6,7 @@
 
 **Cause.** A node got the count of invited nodes only from headquarters, whose record was lost.
 
-**Fix.** Before its first start, a node also takes the count from the status of the member through which it joins.
+**Fix.** Before its first start, a node takes the count from the status of the member through which it joins.
 Restoring the record from the first node's report was rejected: another node can enroll before that report.
 
 **Test.** `TestLaterNodeAwaitsTheInvitedNodesAlthoughHeadquartersHasLostTheirCount`.

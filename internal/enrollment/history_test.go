@@ -3,7 +3,9 @@ package enrollment_test
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"maps"
+	"net"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -203,4 +205,35 @@ func TestMachineWhoseRecordIsLostRenewsAfterItsLostIssuerIsRevoked(t *testing.T)
 		request := &enrollmentpb.RenewRequest{AcceptsIssuerError: true, Report: report}
 		requireError(t, api.CodeUnavailable, "only for a recorded machine")(h.renew(0, certs.EncodeCertificates(forged...), request))
 	})
+}
+
+func TestNoNameIsGivenAgainAfterAnotherInitOfHeadquarters(t *testing.T) {
+	h := newHeadquarters(t)
+	token := h.invite(api.InviteRequest{Realm: "site-1", Nodes: 2})
+	silent, reporting := h.enroll(token, "10.0.1.1"), h.enroll(token, "10.0.1.2")
+	clear(h.log.lastEvents)
+	h.histories = []api.HistoryID{1 << 60}
+	h.fetchAdmission(reporting, &enrollmentpb.SiteRequest{}, &enrollmentpb.Report{HasJoined: true, Address: "10.0.1.2:7401"})
+	token = h.invite(api.InviteRequest{Realm: "site-1", Nodes: 2})
+	for _, host := range []string{"10.0.1.3", "10.0.1.4"} {
+		require.NotContains(t, []string{silent.Admission.Name, reporting.Admission.Name}, h.enroll(token, host).Admission.Name)
+	}
+}
+
+func TestCallPassesAnOldHeadquartersThatLacksTheInvitation(t *testing.T) {
+	h := newHeadquarters(t)
+	outdated := h.config
+	outdated.Log = &memoryLog{}
+	token := h.invite(api.InviteRequest{Realm: "site-1", Nodes: 1})
+	caller := enrollment.Caller{
+		Headquarters: "hq", SelectRoots: func([]*x509.Certificate) certs.Roots { return h.issuer.Roots() },
+		Addresses: []string{h.serveNode(h.authority, enrollment.New(outdated))},
+	}
+	request := &enrollmentpb.Request{Kind: &enrollmentpb.Request_Join{Join: newJoinRequest(t, token, "10.0.1.1")}}
+	newRequest := func(net.IP) (*enrollmentpb.Request, error) { return request, nil }
+	_, err := caller.Call(t.Context(), newRequest)
+	require.True(t, enrollment.IsFinal(err), err)
+	caller.FallbackAddresses = []string{h.serveNode(h.authority, h.nodes[0])}
+	_, err = caller.Call(t.Context(), newRequest)
+	require.NoError(t, err)
 }

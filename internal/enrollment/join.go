@@ -70,7 +70,7 @@ func (s *Service) join(ctx context.Context, request *enrollmentpb.JoinRequest) (
 		if err := s.checkHosts(request.Hosts, used.DNSNames); err != nil {
 			return nil, err
 		}
-		nameSuffix, err := s.formatNameSuffix()
+		nameSuffix, err := s.formatNameSuffix(record)
 		if err != nil {
 			return nil, err
 		}
@@ -102,9 +102,10 @@ func (s *Service) join(ctx context.Context, request *enrollmentpb.JoinRequest) (
 }
 
 // formatNameSuffix separates the names of a later history from those that an earlier one has given after the point where they diverge.
-func (s *Service) formatNameSuffix() (string, error) {
+// The first history of another `init` is a later one too, which only the report of an unknown machine reveals.
+func (s *Service) formatNameSuffix(record *site) (string, error) {
 	histories, err := s.config.ListHistories()
-	if err != nil || len(histories) <= 1 {
+	if err != nil || len(histories) == 0 || len(histories) == 1 && !record.HasLostRecords {
 		return "", err
 	}
 	return "-" + fmt.Sprintf("%016x", uint64(histories[len(histories)-1]))[:6], nil

@@ -126,17 +126,21 @@ var ErrRefused = errors.New("headquarters has refused the request")
 // errForeignCA is not an api.Error, because the next address may be that of the right fleet.
 var errForeignCA = errors.New("its certificate is from another CA")
 
-// Call tries the addresses in random order, until one answers or refuses the request for a reason that holds at
-// every node. An answer with an IssuerError is returned only if there is no other. It calls newRequest with the local address of each connection, once the other end has proven its realm.
+// Call tries the addresses in random order, until one answers. It passes a final refusal too, because an old headquarters
+// that is not yet fenced lacks the latest invitations. An answer with an IssuerError is returned only if there is no other.
+// It calls newRequest with the local address of each connection, once the other end has proven its realm.
 func (c Caller) Call(ctx context.Context, newRequest func(local net.IP) (*enrollmentpb.Request, error)) (Answer, error) {
 	var failures []error
 	var withoutIssuer Answer
+	var finalErr error
 	for _, address := range slices.Concat(shuffleAddresses(c.Addresses), shuffleAddresses(c.FallbackAddresses)) {
 		answer, err := c.callAddress(ctx, address, newRequest)
 		switch {
 		case err == nil && answer.IssuerError != "":
 			withoutIssuer = answer
-		case err == nil || IsFinal(err) || ctx.Err() != nil:
+		case IsFinal(err):
+			finalErr = cmp.Or(finalErr, err)
+		case err == nil || ctx.Err() != nil:
 			return answer, err
 		default:
 			failures = append(failures, fmt.Errorf("%s: %w", address, err))
@@ -144,6 +148,9 @@ func (c Caller) Call(ctx context.Context, newRequest func(local net.IP) (*enroll
 	}
 	if withoutIssuer.Response != nil {
 		return withoutIssuer, nil
+	}
+	if finalErr != nil {
+		return Answer{}, finalErr
 	}
 	failure := errors.Join(failures...)
 	unavailable := api.Errorf(api.CodeUnavailable, "no node of realm %q has served the request: %v", c.Headquarters, failure)

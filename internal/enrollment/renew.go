@@ -183,7 +183,7 @@ func (s *site) restoreMachine(leaf certs.Leaf, keyHash, address string) {
 	switch known := s.findByName(leaf.Name); {
 	case !isMachine:
 	case known == nil && len(s.Machines) < api.MaxSiteMachines:
-		s.Machines = append(s.Machines, restored)
+		s.Machines, s.HasLostRecords = append(s.Machines, restored), true
 	case known != nil && known.KeyHash == keyHash:
 		known.Address = restored.Address
 	}

@@ -16,6 +16,8 @@ type site struct {
 	Machines    []machine    `json:"machines,omitempty"`
 	// LastNumbers has the number in the latest name of each role.
 	LastNumbers map[api.MachineRole]int `json:"last_numbers,omitempty"`
+	// HasLostRecords is set once a machine without an entry has reported. Others may then have names that LastNumbers does not cover.
+	HasLostRecords bool `json:"has_lost_records,omitempty"`
 	// Initializer is the node that may bootstrap the realm. Generation counts those that were replaced before they had.
 	Initializer string `json:"initializer,omitempty"`
 	Generation  uint32 `json:"generation,omitempty"`

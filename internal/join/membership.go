@@ -166,16 +166,42 @@ func (m *Machine) fetchMembers(ctx context.Context) ([]api.Member, error) {
 	return members, err
 }
 
-// adoptInitialNodeCount makes the node await as many nodes as the member with status does. Headquarters may have lost that count.
+// adoptInitialNodeCount makes the node await as many nodes as the member with status does, or none.
+// Headquarters may have lost that count, or not know that the realm has started without it.
 func (m *Machine) adoptInitialNodeCount(status api.Status) error {
 	return m.updateState(func(state *State) {
-		for _, problem := range status.Problems {
-			if problem.InvitedNodeCount > state.Admission.GetInitialNodeCount() {
-				state.Admission = proto.CloneOf(state.Admission)
-				state.Admission.InitialNodeCount = new(problem.InvitedNodeCount)
+		state.Admission = proto.CloneOf(state.Admission)
+		state.Admission.InitialNodeCount = new(findInvitedNodeCount(status))
+	})
+}
+
+// findInvitedNodeCount returns 0 unless the node with status refuses appends until its realm has more voters.
+func findInvitedNodeCount(status api.Status) (count uint32) {
+	for _, problem := range status.Problems {
+		count = max(count, problem.InvitedNodeCount)
+	}
+	return count
+}
+
+// selectEarlyRemoval returns the member of replaced that a new realm removes before it adds the replacement, or "".
+// The other nodes would otherwise count both toward the first append. The remaining voters must have a majority.
+func selectEarlyRemoval(status api.Status, replaced []string) string {
+	var name string
+	var voterCount, reachableCount int
+	for _, member := range status.Members {
+		switch {
+		case name == "" && slices.Contains(replaced, member.Name):
+			name = member.Name
+		case !member.Learner:
+			if voterCount++; member.Reachable || member.Name == status.Node {
+				reachableCount++
 			}
 		}
-	})
+	}
+	if findInvitedNodeCount(status) == 0 || 2*reachableCount <= voterCount {
+		return ""
+	}
+	return name
 }
 
 func sharesAddress(a, b api.Member) bool {
@@ -211,6 +237,9 @@ func (m *Machine) joinRealm(ctx context.Context) error {
 	}
 	return m.callRealm(ctx, state.ListEndpoints(), func(ctx context.Context, realm *client.Client, status api.Status) error {
 		if self, isMember := findMember(status, state.Name); !isMember {
+			if name := selectEarlyRemoval(status, state.Admission.Replaces); name != "" {
+				return errors.Join(realm.RemoveMember(ctx, name), fmt.Errorf("the replaced node %s is still a member", name))
+			}
 			added := state.Self
 			added.Learner = true
 			return errors.Join(realm.AddMember(ctx, added), errors.New("the node is not a member yet"))

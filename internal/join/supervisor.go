@@ -123,7 +123,7 @@ func (m *Machine) CheckVoters(listMembers func() []api.Member) error {
 	}
 	state, voterCount := m.State(), 0
 	for _, member := range listMembers() {
-		if !member.Learner {
+		if !member.Learner && !slices.Contains(state.Admission.GetReplaces(), member.Name) {
 			voterCount++
 		}
 	}

@@ -198,3 +198,22 @@ func TestLaterNodeAwaitsTheInvitedNodesAlthoughHeadquartersHasLostTheirCount(t *
 	f.runUntilSuccess("hq", "site", "cancel", site)
 	f.waitForReplay(f.startLoad(f.connect(second)))
 }
+
+func TestReplacedNodeDoesNotCountTowardTheFirstAppend(t *testing.T) {
+	f := startHeadquarters(t, harness.Shape{HQNodes: 1})
+	token := f.invite("--nodes", "5")
+	var nodes []*machine
+	for index := range 3 {
+		nodes = append(nodes, f.startNewNode(token))
+		f.waitForMachines(index + 1)
+	}
+	// Each attempt makes the node count the voters.
+	running := f.startLoad(f.connectWith(client.Config{DisableDiscovery: true, RetryTimeout: -1}, nodes[0]))
+	nodes[2].kill()
+	nodes[2] = f.startNewNode(f.invite("--replace", site+"-node-3"))
+	f.waitForMachines(3, func(listed api.Machine) bool { return listed.Name != site+"-node-3" })
+	for _, member := range nodes {
+		f.requireRefusedAppend(member, "accepts appends once 4 have joined, but has 3")
+	}
+	require.Empty(t, running.listAcknowledged())
+}
