@@ -43,6 +43,8 @@ type query struct {
 	// facts and evaluators cache loadEvaluator.
 	facts      *model.Facts
 	evaluators map[string]*model.Evaluator
+	// publishedJobs caches findPublishedJob by origin.
+	publishedJobs map[string]model.JobSet
 	// factsPosition is the position up to which facts, or the next ones if it is nil, reflect the local log.
 	factsPosition api.Position
 	// hasMirrorTimeout is true once a read has exceeded the timeout of limitMirrorReads.
@@ -60,7 +62,7 @@ type query struct {
 
 func (o *Orchestrator) newQuery(ctx context.Context) *query {
 	q := &query{Orchestrator: o, ctx: ctx, confirmedRealms: make(map[string]bool), remoteStates: make(map[string]*model.State), heads: make(map[string]model.PartitionHead)}
-	q.evaluators = make(map[string]*model.Evaluator)
+	q.evaluators, q.publishedJobs = make(map[string]*model.Evaluator), make(map[string]model.JobSet)
 	q.reader = func(request api.ReadStreamRequest) (api.StreamPage, error) {
 		page, err := o.config.Store.ReadStream(ctx, q.prepareRead(request))
 		q.completeRead(request, err)

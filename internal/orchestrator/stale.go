@@ -1,6 +1,7 @@
 package orchestrator
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sync"
@@ -71,6 +72,7 @@ func (q *query) loadEvaluator(owner string) (*model.Evaluator, error) {
 		err = q.withState(q.config.Realm, func(state *model.State) { cursor = state.Imports[stream] })
 		return cursor, err
 	}
+	facts.FindPublishedJob = q.findPublishedJob
 	if q.sourceTail != nil {
 		facts.FindLateEvent = q.sourceTail.FindLateEvent
 	}
@@ -89,6 +91,30 @@ func (q *query) loadEvaluator(owner string) (*model.Evaluator, error) {
 	}
 	q.evaluators[owner] = model.NewEvaluator(facts, q.reader, math.MaxInt)
 	return q.evaluators[owner], nil
+}
+
+// findPublishedJob implements model.Facts.FindPublishedJob. An unreadable catalog does not fail an answer about a local partition.
+func (q *query) findPublishedJob(imported *model.Job) *model.Job {
+	origin := imported.Info.Realm
+	if _, isRead := q.publishedJobs[origin]; !isRead {
+		q.publishedJobs[origin], _ = q.readUnimportedJobs(origin)
+	}
+	return q.publishedJobs[origin].FindByName(imported.Info.Name)
+}
+
+// readUnimportedJobs returns the jobs that origin publishes for the local realm, unless that has imported this or a later catalog.
+func (q *query) readUnimportedJobs(origin string) (model.JobSet, error) {
+	var imported model.ImportCursor
+	stateErr := q.withState(q.config.Realm, func(state *model.State) { imported = state.Imports[model.CatalogStream(origin)] })
+	last, _, err := q.reader.ReadEvent(model.CatalogStream(origin), api.StreamEnd)
+	if err := cmp.Or(stateErr, err); err != nil || !last.Time.After(imported.Time) {
+		return nil, err
+	}
+	published, _, err := q.reader.ReadPublishedJobs(origin)
+	if err != nil {
+		return nil, err
+	}
+	return published.SelectForRealm(q.config.Realm), nil
 }
 
 func (q *query) readUndoneRetirements() (model.Retirements, error) {

@@ -51,7 +51,7 @@ func (o *Orchestrator) CreateTaint(ctx context.Context, request api.CreateTaintR
 func (q *query) previewCascade(realm string, roots partition.Range, rebuilds bool) (names []string, runs []api.Instance, err error) {
 	var frontier []string
 	names = []string{}
-	isListed := make(map[string]bool)
+	isListed, isFollowed := make(map[string]bool), make(map[string]bool)
 	visit := func(instance api.Instance, _ api.Version) (bool, error) {
 		head, err := q.reader.ReadPartition(instance.Partition)
 		if err != nil || isListed[instance.Partition] {
@@ -61,6 +61,11 @@ func (q *query) previewCascade(realm string, roots partition.Range, rebuilds boo
 			runs = append(runs, api.Instance{Partition: instance.Partition, RunID: head.RunID})
 		}
 		record, err := q.reader.FindTaintedRecord(instance, head, rebuilds)
+		if record == nil && err == nil && instance.RunID != "" && !isFollowed[instance.RunID] {
+			if isFollowed[instance.RunID], _, err = q.reader.IsReplacedSeparately(instance, head, frontier[0]); isFollowed[instance.RunID] {
+				frontier = append(frontier, instance.RunID)
+			}
+		}
 		if record == nil {
 			return true, err
 		}
@@ -153,8 +158,8 @@ func (q *query) getTaint(request api.GetRequest) (api.Taint, error) {
 		positions = model.PositionRange{First: cmp.Or(positions.First, event.Position), Last: event.Position}
 		if step, err := model.Decode[model.TaintAdvanced](event); err == nil && event.Type == model.TypeTaintAdvanced {
 			for _, instance := range step.Instances {
-				// The earlier instances of a partition follow its last one.
-				if count := len(taint.Partitions); count == 0 || taint.Partitions[count-1] != instance.Partition {
+				// The earlier instances of a partition follow its last one. A replaced instance of a partition that stays valid has no name.
+				if count := len(taint.Partitions); instance.Partition != "" && (count == 0 || taint.Partitions[count-1] != instance.Partition) {
 					taint.Partitions = append(taint.Partitions, instance.Partition)
 				}
 			}

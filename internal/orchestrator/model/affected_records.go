@@ -1,6 +1,10 @@
 package model
 
-import "github.com/kolvana/realmlog/api"
+import (
+	"slices"
+
+	"github.com/kolvana/realmlog/api"
+)
 
 // FindTaintedRecord returns the record that a taint replaces when it reaches the run of consumer, or nil.
 // The parameter head is that of its partition. consumer.RunID is empty for a root of the taint.
@@ -78,4 +82,16 @@ func (r Reader) IsBuiltSince(name, runID string, position api.Position) (isBuilt
 		err = nil
 	}
 	return false, err
+}
+
+// IsReplacedSeparately reports whether consumer, which has read the run inputRunID, is a replaced instance that a taint of that input
+// reaches, although it need not reach the successors. The parameter head is that of its partition.
+func (r Reader) IsReplacedSeparately(consumer api.Instance, head PartitionHead, inputRunID string) (isSeparate bool, readCount int, _ error) {
+	current, err := r.ReadInstance(consumer.Partition, head)
+	if err != nil || current.RunID == consumer.RunID || slices.ContainsFunc(current.Inputs, func(input api.Instance) bool { return input.RunID == inputRunID }) {
+		return false, 0, err
+	}
+	// A taint of the partition has named all its earlier instances.
+	history, err := r.readInstanceHistory(consumer)
+	return history.isSuperseded && history.built.RunID != "" && history.taint.State == "", history.readCount, err
 }

@@ -1,6 +1,11 @@
 package model
 
-import "github.com/kolvana/realmlog/api"
+import (
+	"slices"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/orchestrator/partition"
+)
 
 // announcements is what has been read of the InvalidationStream of one realm, which has the run IDs of hidden instances too.
 type announcements struct {
@@ -50,4 +55,42 @@ func (c *recordCache) readAnnouncements(owner string, announced *announcements) 
 	err = ignoreUnreadable(err)
 	announced.isCurrent = err == nil
 	return err
+}
+
+// announcementSearch says whether an event of an InvalidationStream up to lastPosition invalidates the instance runID.
+type announcementSearch struct {
+	runID        string
+	lastPosition api.Position
+	isInvalid    bool
+}
+
+// isAnnouncedAsInvalid reports whether a taint has reached replaced, a predecessor of the instance of another realm's node.
+// Its partition does not record that if the taint does not reach its successor. The search goes back only to the record replaced.
+func (c *recordCache) isAnnouncedAsInvalid(node *partitionNode, replaced PartitionHead) (bool, error) {
+	search := node.announcementSearch
+	if search.runID != replaced.RunID {
+		search = announcementSearch{runID: replaced.RunID, lastPosition: replaced.Position}
+	}
+	previousEnd := search.lastPosition
+	request := api.ReadStreamRequest{Stream: InvalidationStream(partition.Realm(node.name)), Backward: true, Limit: 1, History: api.CurrentHistory}
+	for !search.isInvalid {
+		c.Budget--
+		page, err := c.reader.ReadPage(request)
+		if err := ignoreUnreadable(IgnoreDeleted(err)); err != nil {
+			return false, err
+		}
+		events := slices.DeleteFunc(page.Events, func(event api.Event) bool { return event.Position <= previousEnd })
+		for _, event := range events {
+			taint, _ := Decode[TaintCreated](event) // The import reports a malformed event.
+			search.lastPosition = max(search.lastPosition, event.Position)
+			search.isInvalid = search.isInvalid || taint.Cause != CauseReplaced &&
+				slices.ContainsFunc(taint.Instances, func(instance api.Instance) bool { return instance.RunID == replaced.RunID })
+		}
+		if len(events) == 0 || len(events) < len(page.Events) || events[len(events)-1].Version == 0 {
+			break
+		}
+		request.From, request.Limit = new(events[len(events)-1].Version-1), min(4*request.Limit, api.MaxPageEvents)
+	}
+	node.announcementSearch = search
+	return search.isInvalid, nil
 }

@@ -27,8 +27,10 @@ type Facts struct {
 	FindLateEvent func(job *Job, values map[string]string, start, end api.Position) (string, error)
 	// LacksOutput reports whether the realm has yet to fetch the chunks of input. Nil means never.
 	LacksOutput func(input Input) bool
-	// IsUndelivered is LacksOutput while the owner of input is unresponsive. Nil means never.
-	IsUndelivered func(input Input) bool
+	// IsUndelivered is LacksOutput while the local partition consumer does not wait for the chunks of input. Nil means never.
+	IsUndelivered func(consumer string, input Input) bool
+	// FindPublishedJob returns the latest definition of an imported job in the mirror of its publisher, or nil. Nil means never.
+	FindPublishedJob func(imported *Job) *Job
 	// HasLaggingMirror reports whether the mirror of a realm that matches pattern is cut off or catching up. Nil means never.
 	HasLaggingMirror func(pattern string) bool
 	// Upstreams are the realms that are mirrored over an uplink.
@@ -224,6 +226,7 @@ func (e *Evaluator) addLoss(verdict *Verdict, node *partitionNode) error {
 func (e *Evaluator) addOtherVersion(verdict *Verdict, node *partitionNode, trace PartitionHead) error {
 	job, err := e.findOtherVersion(node, trace)
 	if job == nil {
+		e.addDelayedVersion(verdict, node.name, trace)
 		return err
 	}
 	staleness := StaleVersion
@@ -232,6 +235,17 @@ func (e *Evaluator) addOtherVersion(verdict *Verdict, node *partitionNode, trace
 	}
 	verdict.addDirectStaleness(staleness, "%s", DescribeOtherVersion(trace.CodeVersion, &job.Info))
 	return nil
+}
+
+// addDelayedVersion concerns a local partition whose job has a later definition that waits for its code or its inputs.
+func (e *Evaluator) addDelayedVersion(verdict *Verdict, name string, trace PartitionHead) {
+	job, _ := e.facts.FindJob(name)
+	if job == nil || e.facts.FindPublishedJob == nil || partition.Realm(name) != e.facts.Realm || job.Info.Realm == e.facts.Realm {
+		return
+	}
+	if published := e.facts.FindPublishedJob(job); published != nil && !published.MatchesVersion(trace.CodeVersion) {
+		verdict.addStaleness(StaleVersion, "%s, which this realm has yet to import", DescribeOtherVersion(trace.CodeVersion, &published.Info))
+	}
 }
 
 func (e *Evaluator) addOpenTaint(verdict *Verdict, node *partitionNode, runID string, trace PartitionHead) error {
@@ -275,7 +289,7 @@ func (e *Evaluator) addInputs(verdict *Verdict, consumer *partitionNode, inputs 
 			inputVerdict, err = e.excludeCyclicSuccessor(inputVerdict, node.name, consumer.name)
 		}
 		if err == nil && inputVerdict.isSuperseded && !inputVerdict.IsInvalid && realm == e.facts.Realm && realm != owner {
-			inputVerdict, err = e.excludeUndeliveredSuccessor(inputVerdict, node, inputs[index].RunID)
+			inputVerdict, err = e.excludeUndeliveredSuccessor(inputVerdict, consumer.name, node, inputs[index].RunID)
 		}
 		if err != nil {
 			return err
@@ -380,12 +394,15 @@ func (e *Evaluator) FindArrival(name string) (verdict Verdict, runID string, _ e
 func (e *Evaluator) addArrivals(verdict *Verdict, node *partitionNode, trace PartitionHead, job *Job, values map[string]string) error {
 	var arrived []string
 	for _, name := range trace.OmittedInputs {
-		hasArrived, err := e.hasArrived(name, node, trace)
+		isBuilt, err := e.isOmittedInputBuilt(name, node, trace)
 		if err != nil {
 			return err
 		}
 		switch input := e.nodes[name]; {
-		case hasArrived:
+		case isBuilt && e.lacksInstance(node.name, input):
+			// No stream changes when the chunks arrive. FindArrival, which is not memoized, finds that.
+			verdict.addStaleness(StaleVersion, "the optional input %s is built, but its output has not arrived", name)
+		case isBuilt:
 			arrived = append(arrived, name)
 		case isMirrorBehindError(input.readErr):
 			verdict.HasUnmirroredOmission = true
@@ -406,8 +423,8 @@ func (e *Evaluator) addArrivals(verdict *Verdict, node *partitionNode, trace Par
 	return e.addReturnedRealms(verdict, trace, job, values)
 }
 
-// hasArrived reports whether a run of consumer could use the input name, which trace has omitted.
-func (e *Evaluator) hasArrived(name string, consumer *partitionNode, trace PartitionHead) (bool, error) {
+// isOmittedInputBuilt reports whether the input name, which trace has omitted, has an instance that is valid for consumer.
+func (e *Evaluator) isOmittedInputBuilt(name string, consumer *partitionNode, trace PartitionHead) (bool, error) {
 	node, err := e.loadNode(name)
 	if err != nil {
 		return false, err
@@ -426,12 +443,13 @@ func (e *Evaluator) hasArrived(name string, consumer *partitionNode, trace Parti
 		return false, err
 	}
 	verdict, err := e.evaluateRun(node, verdictKey{runID: node.instance.RunID, skipsStaleness: true})
-	if err != nil || verdict.IsInvalid {
-		return false, err
-	}
-	// No stream changes when the chunks arrive. FindArrival, which is not memoized, finds that.
-	input := Input{Instance: api.Instance{Partition: name, RunID: node.instance.RunID}, Output: node.instance.Output}
-	return e.facts.LacksOutput == nil || partition.Realm(consumer.name) != e.facts.Realm || !e.facts.LacksOutput(input), nil
+	return err == nil && !verdict.IsInvalid, err
+}
+
+// lacksInstance reports whether consumer is a local partition, and its realm has yet to fetch the chunks of the instance of node.
+func (e *Evaluator) lacksInstance(consumer string, node *partitionNode) bool {
+	input := Input{Instance: api.Instance{Partition: node.name, RunID: node.instance.RunID}, Output: node.instance.Output}
+	return e.facts.LacksOutput != nil && partition.Realm(consumer) == e.facts.Realm && e.facts.LacksOutput(input)
 }
 
 // DependsOn reports whether the lineage of the instance of the partition name has read or omitted the partition other.

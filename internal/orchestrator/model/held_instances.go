@@ -19,13 +19,13 @@ func (e *Evaluator) ReadLatestInstance(name string) (PartitionHead, error) {
 }
 
 // FindHeldInstance returns the latest held instance of another realm's partition name if that is valid, and otherwise the zero value.
-// Unlike ReadUsableInstance, it ignores a later failure.
-func (e *Evaluator) FindHeldInstance(name string) (PartitionHead, error) {
+// Unlike ReadUsableInstance, it ignores a later failure. It passes consumer to Facts.IsUndelivered.
+func (e *Evaluator) FindHeldInstance(consumer, name string) (PartitionHead, error) {
 	node, err := e.loadNode(name)
 	if err != nil || node.head.IsSealed {
 		return PartitionHead{}, err
 	}
-	held, err := e.findHeldRecord(node)
+	held, err := e.findHeldRecord(consumer, node)
 	if err != nil || held.RunID == "" {
 		return PartitionHead{}, err
 	}
@@ -35,13 +35,18 @@ func (e *Evaluator) FindHeldInstance(name string) (PartitionHead, error) {
 			return PartitionHead{}, err
 		}
 	}
+	if held.RunID != node.instance.RunID {
+		if isInvalid, err := e.isAnnouncedAsInvalid(node, held); isInvalid || err != nil {
+			return PartitionHead{}, err
+		}
+	}
 	return held, nil
 }
 
 // findHeldRecord follows Trace.Replaces from the instance of node to the first held one, or returns the zero value.
-func (e *Evaluator) findHeldRecord(node *partitionNode) (record PartitionHead, err error) {
+func (e *Evaluator) findHeldRecord(consumer string, node *partitionNode) (record PartitionHead, err error) {
 	record = node.instance
-	for depth := 0; e.isUndelivered(node.name, record); depth++ {
+	for depth := 0; e.isUndelivered(consumer, node.name, record); depth++ {
 		e.Budget -= 2
 		start, err := e.reader.ReadStart(node.name, record)
 		if err == nil {
@@ -62,17 +67,17 @@ func (e *Evaluator) findHeldRecord(node *partitionNode) (record PartitionHead, e
 	return record, nil
 }
 
-func (e *Evaluator) isUndelivered(name string, record PartitionHead) bool {
+func (e *Evaluator) isUndelivered(consumer, name string, record PartitionHead) bool {
 	return e.facts.IsUndelivered != nil && record.Output.IsChunked() &&
-		e.facts.IsUndelivered(Input{Instance: api.Instance{Partition: name, RunID: record.RunID}, Output: record.Output})
+		e.facts.IsUndelivered(consumer, Input{Instance: api.Instance{Partition: name, RunID: record.RunID}, Output: record.Output})
 }
 
 // excludeUndeliveredSuccessor returns a verdict that causes no rebuild if the local realm holds no successor of the instance runID of node.
-func (e *Evaluator) excludeUndeliveredSuccessor(verdict *Verdict, node *partitionNode, runID string) (*Verdict, error) {
-	if !e.isUndelivered(node.name, node.instance) {
+func (e *Evaluator) excludeUndeliveredSuccessor(verdict *Verdict, consumer string, node *partitionNode, runID string) (*Verdict, error) {
+	if !e.isUndelivered(consumer, node.name, node.instance) {
 		return verdict, nil
 	}
-	if held, err := e.findHeldRecord(node); err != nil || held.RunID != "" && held.RunID != runID {
+	if held, err := e.findHeldRecord(consumer, node); err != nil || held.RunID != "" && held.RunID != runID {
 		return verdict, err
 	}
 	undelivered := *verdict

@@ -127,3 +127,11 @@ func (r Reader) ReadLastDefinition(realm, name string) (api.JobInfo, error) {
 func (j *Job) HasDefinition(info api.JobInfo) bool {
 	return j.Info.Realm == info.Realm && j.Info.Name == info.Name && j.Info.Version == info.Version
 }
+
+// FindByName returns the job with name, or nil.
+func (jobs JobSet) FindByName(name string) *Job {
+	if index := slices.IndexFunc(jobs, func(job *Job) bool { return job.Info.Name == name }); index >= 0 {
+		return jobs[index]
+	}
+	return nil
+}

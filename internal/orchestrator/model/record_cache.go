@@ -68,6 +68,8 @@ type partitionRecords struct {
 	histories map[string]instanceHistory
 	starts    map[string]PartitionHead
 	ancestors map[string]bool
+	// announcementSearch is that of the last predecessor of instance that a run was to read.
+	announcementSearch announcementSearch
 }
 
 // getLastTrace returns the record of the final failure or else of the instance, or the zero value.

@@ -103,7 +103,7 @@ func (s *rebuildScheduler) checkCandidate(batch *model.Batch, name string) (lack
 	var verdict model.Verdict
 	var runID string
 	s.trackReads(newArrivalKey(name), func() { verdict, runID, err = s.lineage.FindArrival(name) })
-	if err == nil && verdict.Staleness != 0 && s.state.Targets[name] == nil {
+	if err == nil && verdict.Staleness >= model.StaleLate && s.state.Targets[name] == nil {
 		err = s.markStale(batch, name, model.PartitionStale{RunID: runID, Reason: verdict.Reason, Immediate: verdict.Staleness >= model.StaleDue})
 	}
 	return runID != "", err

@@ -33,6 +33,11 @@ type schedulerCore struct {
 	retries  map[model.Key]retry
 	// loggedTaintConflict is the last repeated conflict of a taint that was logged.
 	loggedTaintConflict string
+	followedRuns        followedRuns
+	// awaitedOutputs has, by local partition and then by input, the instances whose chunks its next run has waited for, oldest first.
+	awaitedOutputs map[string]map[string][]model.Input
+	// publishedJobs has, by origin, the definitions for this realm in the last catalog that importJobs has read.
+	publishedJobs map[string]model.JobSet
 
 	decisions []*Decision
 	// decided has the keys of decisions. None is examined again in this round, because the State does not include them.

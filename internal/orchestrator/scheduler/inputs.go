@@ -153,7 +153,7 @@ func (s *wantScheduler) resolveInput(input *vertex) error {
 	}
 	isUsable := status.IsUsable() || api.CodeOf(err) == api.CodeUnknownRealm
 	if !isLocal && status.Head.IsFinalFailure() {
-		held, err := s.readInputInstance(input.name)
+		held, err := s.readInputInstance("", input.name)
 		if err != nil {
 			return err
 		}

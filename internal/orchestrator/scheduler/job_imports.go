@@ -99,7 +99,11 @@ func (s *importScheduler) listJobChanges(origin string, catalogEvent api.Event, 
 			changes[jobKey] = api.NewEvent{Type: model.TypeJobDeleted, Data: model.Encode(model.Empty{})}
 		}
 	}
-	for _, job := range published.SelectForRealm(s.state.Realm) {
+	published = published.SelectForRealm(s.state.Realm)
+	if err == nil {
+		s.recordPublishedJobs(origin, published)
+	}
+	for _, job := range published {
 		jobKey := model.ImportedID(origin, job.Info.Name)
 		if s.topology.FormatVersion < format.V3 {
 			if job.Spec.NeedsFormatV3() {
@@ -137,6 +141,15 @@ func (s *importScheduler) listJobChanges(origin string, catalogEvent api.Event, 
 		return nil, errInputsInTransit
 	}
 	return changes, err
+}
+
+func (s *importScheduler) recordPublishedJobs(origin string, published model.JobSet) {
+	if !slices.EqualFunc(s.publishedJobs[origin], published, func(previous, job *model.Job) bool {
+		return previous.Info.Name == job.Info.Name && previous.Info.CodeVersion == job.Info.CodeVersion
+	}) {
+		s.publishedJobs[origin] = published
+		s.lineage.hasOutdatedFacts = true
+	}
 }
 
 // findSkippedRebuildRequest reports whether a definition after imported and before the version end has a request that imported lacks.

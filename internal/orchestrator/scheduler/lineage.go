@@ -180,6 +180,9 @@ func (l *lineageTracker) newFacts() model.Facts {
 	facts.HasLaggingMirror = l.deliveries.hasLaggingMirror
 	facts.IsUndelivered, facts.Upstreams = l.deliveries.isUndelivered, l.core.config.Upstreams
 	facts.ReadUndoneRetirements, facts.ListActiveRealms = l.retirements.getUndone, l.retirements.getActive
+	facts.FindPublishedJob = func(imported *model.Job) *model.Job {
+		return l.core.publishedJobs[imported.Info.Realm].FindByName(imported.Info.Name)
+	}
 	facts.FindImport = func(stream string) (model.ImportCursor, error) { return l.core.state.Imports[stream], nil }
 	return facts
 }

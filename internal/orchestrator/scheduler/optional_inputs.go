@@ -79,7 +79,7 @@ func computeOptionalDeadline(target *model.Target, job *model.Job) time.Time {
 	return cmp.Or(oldest.OptionalStart, oldest.CreatedAt).Add(time.Duration(job.Info.OptionalAfter))
 }
 
-func (s *wantScheduler) hasPassed(deadline time.Time) bool {
+func (s *schedulerCore) hasPassed(deadline time.Time) bool {
 	return !deadline.After(s.environment.RealmTime) && !s.topology.Clock.Unconfirmed
 }
 

@@ -18,6 +18,7 @@ func (s *wantScheduler) awaitsOutputs(v *vertex, target *model.Target, inputs []
 		answer, request := s.state.FindConfirmation(input.Partition)
 		if s.environment.AwaitsOutput(input) {
 			isWaiting = true
+			s.recordAwaitedOutput(v.name, input)
 		} else if s.environment.LacksOutput(input) && answer.Position < target.Wants[0].Position {
 			isUnreachable, err := s.isUnreachable(partition.Realm(input.Partition))
 			if err != nil {

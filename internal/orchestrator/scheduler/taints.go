@@ -24,10 +24,18 @@ func (s *schedulerCore) planTaint() {
 		return
 	}
 	key := model.Key{Kind: model.KindTaint, Name: taint.ID}
+	if s.followedRuns.taintPosition != taint.Position {
+		s.followedRuns = followedRuns{taintPosition: taint.Position, isFollowed: make(map[string]bool)}
+	}
 	s.attemptStep(key, func() error {
 		step := taintStep{
 			state: s.state, reader: s.environment.Reader, listStreams: s.environment.ListStreams, taint: taint, batch: s.addDecision(key),
-			generateID: s.generateID, realmTime: s.environment.RealmTime, isHandled: make(map[string]bool),
+			generateID: s.generateID, realmTime: s.environment.RealmTime, isHandled: make(map[string]bool), isFollowed: s.followedRuns.isFollowed,
+		}
+		s.decisions[len(s.decisions)-1].onCommit = func() {
+			for _, instance := range step.replaced {
+				step.isFollowed[instance.RunID] = true
+			}
 		}
 		if s.topology.FormatVersion >= format.V3 {
 			step.announcedCause = taint.Cause
@@ -37,6 +45,13 @@ func (s *schedulerCore) planTaint() {
 		}
 		return s.requestConfirmations(step.batch, taint)
 	})
+}
+
+// followedRuns has the replaced instances that the taint at taintPosition has added to its frontier. No partition records
+// those, so it keeps the search from following each path to one. A new scheduler can repeat one, which has no effect.
+type followedRuns struct {
+	taintPosition api.Position
+	isFollowed    map[string]bool
 }
 
 // taintStep builds one append of the search that is described at model.Taint. A method with the result isDone
@@ -57,6 +72,9 @@ type taintStep struct {
 	readCount int
 	// isHandled has the partitions that the step has tainted or requested.
 	isHandled map[string]bool
+	// replaced has the instances that the step invalidates without their partitions, and isFollowed the run IDs of those of earlier steps.
+	replaced   []api.Instance
+	isFollowed map[string]bool
 	// readers has the live runs by the partition and by the run ID of each input.
 	readers map[string][]*model.Run
 }
@@ -74,10 +92,15 @@ func (t *taintStep) buildBatch() error {
 		}
 	}
 	stream := model.KindTaint.Stream(t.state.Realm, t.taint.ID)
+	announced := slices.Concat(t.progress.Instances, t.replaced)
+	for _, instance := range t.replaced {
+		// Without its name, the partition is not listed as tainted.
+		t.progress.Instances = append(t.progress.Instances, api.Instance{RunID: instance.RunID})
+	}
 	t.batch.Add(stream, api.StreamExists, model.TypeTaintAdvanced, t.progress)
 	if len(t.progress.Instances) > 0 {
 		t.batch.Add(model.InvalidationStream(t.state.Realm), api.AnyVersion, model.TypeInstancesTainted,
-			model.TaintCreated{Instances: t.progress.Instances, Reason: t.formatReason(), NoRebuild: t.taint.NoRebuild, Cause: t.announcedCause})
+			model.TaintCreated{Instances: announced, Reason: t.formatReason(), NoRebuild: t.taint.NoRebuild, Cause: t.announcedCause})
 	} else if isDone {
 		t.batch.AddFinal(stream, api.StreamExists, model.TypeTaintApplied, model.Empty{})
 	}
@@ -103,7 +126,7 @@ func (t *taintStep) formatReason() string {
 }
 
 func (t *taintStep) isFull() bool {
-	return t.batch.IsFull() || t.readCount >= maxTaintStepReads || len(t.progress.Instances) >= maxTaintStepInstances
+	return t.batch.IsFull() || t.readCount >= maxTaintStepReads || len(t.progress.Instances)+len(t.replaced) >= maxTaintStepInstances
 }
 
 func (t *taintStep) visitFrontier() (isDone bool, err error) {
@@ -118,7 +141,9 @@ func (t *taintStep) visitFrontier() (isDone bool, err error) {
 		t.readCount++
 		if err := t.reader.VisitConsumers(t.state.Realm, instance.RunID, t.progress.NextConsumer, func(consumer api.Instance, version api.Version) (_ bool, err error) {
 			t.progress.NextConsumer = version
-			isDone, err = visitConsumer(consumer)
+			if isDone, err = visitConsumer(consumer); isDone && t.taint.Cause != model.CauseReplaced {
+				err = t.addReplacedConsumer(consumer, instance.RunID)
+			}
 			return isDone, err
 		}); err != nil || !isDone {
 			return false, err
@@ -130,6 +155,23 @@ func (t *taintStep) visitFrontier() (isDone bool, err error) {
 		}
 	}
 	return true, nil
+}
+
+// addReplacedConsumer invalidates consumer if a successor has replaced it without the input inputRunID.
+// Its own consumers may not have been rebuilt yet, and a realm that lacks the successor may read it.
+func (t *taintStep) addReplacedConsumer(consumer api.Instance, inputRunID string) error {
+	if t.isHandled[consumer.Partition] || t.isFollowed[consumer.RunID] || slices.Contains(t.replaced, consumer) {
+		return nil
+	}
+	head, err := t.reader.ReadPartition(consumer.Partition)
+	if err != nil || head.State == api.PartitionTainted {
+		return err
+	}
+	isSeparate, readCount, err := t.reader.IsReplacedSeparately(consumer, head, inputRunID)
+	if t.readCount += 1 + readCount; isSeparate {
+		t.replaced = append(t.replaced, consumer)
+	}
+	return err
 }
 
 // visitRoots also cancels a live run, which may have read the data that the taint declares wrong.

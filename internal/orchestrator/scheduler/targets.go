@@ -53,6 +53,9 @@ func (s *wantScheduler) evaluatePartition(name string) (ready *candidate) {
 	if (!succeeded || isExhausted) && v.resolved != target {
 		s.unresolved[name] = true
 	}
+	if !hasWants(target) || target.Run != nil {
+		delete(s.awaitedOutputs, name)
+	}
 	if mayLackInputs(v.job) && !hasWants(target) && partition.Realm(name) == s.state.Realm {
 		s.arrivals.candidates.push(key)
 	}
@@ -248,6 +251,11 @@ func (s *wantScheduler) prepareRun(v *vertex, target *model.Target, status *mode
 	if err != nil {
 		return nil, err
 	}
+	if s.lineage.deliveries.outdatedConsumers[v.name] {
+		// The parameter status follows from an earlier result for an input in transit. The next poll replaces the facts.
+		s.lineage.blocked.push(newPartitionKey(v.name))
+		return nil, nil
+	}
 	if ready.Failure != "" && ready.Job != nil && ready.Job.Spec.HasRealmPattern() && s.topologyPosition < target.Wants[len(target.Wants)-1].Position {
 		// A realm may have stopped being retired between the last poll and the want.
 		s.staleWaiters.push(newPartitionKey(v.name))
@@ -296,7 +304,8 @@ func isRepeatedFailure(target *model.Target, status *model.Status) bool {
 
 func (s *wantScheduler) resolveRun(name string, status *model.Status, discoveredInputs []string) (model.Resolution, error) {
 	findJob := s.lineage.NewJobFinder(s.state.Realm, s.state.DefinedJobs())
-	resolution, err := s.state.ActiveJobs().ResolveRun(s.readInputInstance, name, status.Head, discoveredInputs, findJob, s.matchRealms)
+	readHead := func(input string) (model.PartitionHead, error) { return s.readInputInstance(name, input) }
+	resolution, err := s.state.ActiveJobs().ResolveRun(readHead, name, status.Head, discoveredInputs, findJob, s.matchRealms)
 	s.budget -= len(resolution.Inputs) + len(resolution.Missing)
 	return resolution, err
 }

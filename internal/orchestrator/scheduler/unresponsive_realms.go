@@ -57,12 +57,18 @@ type deliveryTracker struct {
 	core             *schedulerCore
 	responsiveOwners map[string]bool
 	undelivered      map[api.Instance]model.Input
+	// transits has the results for the lacked outputs of responsive owners. outdatedConsumers have had another result since.
+	transits          map[transit]transitResult
+	outdatedConsumers map[string]bool
 	// isLagging is keyed by realm pattern.
 	isLagging map[string]bool
 }
 
 func newDeliveryTracker(core *schedulerCore) *deliveryTracker {
-	return &deliveryTracker{core: core, responsiveOwners: map[string]bool{}, undelivered: map[api.Instance]model.Input{}, isLagging: map[string]bool{}}
+	return &deliveryTracker{
+		core: core, responsiveOwners: map[string]bool{}, undelivered: map[api.Instance]model.Input{}, isLagging: map[string]bool{},
+		transits: map[transit]transitResult{}, outdatedConsumers: map[string]bool{},
+	}
 }
 
 func (d *deliveryTracker) hasLaggingMirror(pattern string) bool {
@@ -72,10 +78,10 @@ func (d *deliveryTracker) hasLaggingMirror(pattern string) bool {
 	return d.isLagging[pattern]
 }
 
-func (d *deliveryTracker) isUndelivered(input model.Input) bool {
+func (d *deliveryTracker) isUndelivered(consumer string, input model.Input) bool {
 	if owner := partition.Realm(input.Partition); !d.core.isUnresponsive(owner) {
 		d.responsiveOwners[owner] = true
-		return false
+		return d.isOverdueTransit(consumer, input)
 	}
 	isLacking := d.core.demandOutput(input)
 	if isLacking {
@@ -96,20 +102,32 @@ func (d *deliveryTracker) hasChanged() bool {
 		}
 	}
 	for _, input := range d.undelivered {
-		if !d.isUndelivered(input) {
+		if !d.core.isUnresponsive(partition.Realm(input.Partition)) || !d.core.demandOutput(input) {
 			return true
 		}
 	}
-	return false
+	for key, result := range d.transits {
+		d.isOverdueTransit(key.consumer, result.input)
+	}
+	return len(d.outdatedConsumers) > 0
 }
 
-// readInputInstance is the model.HeadReader for the inputs of a run. If the owner of the partition name is unresponsive,
-// a failed rebuild does not withdraw its instance, and an undelivered instance does not replace the one that this realm holds.
-func (s *wantScheduler) readInputInstance(name string) (model.PartitionHead, error) {
-	if owner := partition.Realm(name); owner != s.state.Realm && s.isUnresponsive(owner) && !s.topology.IsClosed(owner) {
-		if held, err := s.lineage.FindHeldInstance(name); held.RunID != "" || err != nil {
-			return held, err
+// readInputInstance returns the instance of the partition name for a run of consumer. An undelivered instance does
+// not replace the one that this realm holds. If the owner is unresponsive, nor does a failed rebuild withdraw it.
+func (s *wantScheduler) readInputInstance(consumer, name string) (model.PartitionHead, error) {
+	owner := partition.Realm(name)
+	if owner == s.state.Realm || s.topology.IsClosed(owner) {
+		return s.lineage.ReadUsableInstance(name)
+	}
+	if !s.isUnresponsive(owner) {
+		latest, err := s.lineage.ReadUsableInstance(name)
+		input := model.Input{Instance: api.Instance{Partition: name, RunID: latest.RunID}, Output: latest.Output}
+		if err != nil || !s.lineage.deliveries.isUndelivered(consumer, input) {
+			return latest, err
 		}
+	}
+	if held, err := s.lineage.FindHeldInstance(consumer, name); held.RunID != "" || err != nil {
+		return held, err
 	}
 	return s.lineage.ReadUsableInstance(name)
 }

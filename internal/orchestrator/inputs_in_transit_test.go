@@ -1,0 +1,137 @@
+package orchestrator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/api"
+)
+
+func newOptionalForecastJob() api.Job {
+	job := newSiteJob("forecast/{n}")
+	job.OptionalInputs, job.OptionalAfter = []string{"@hq/model/1"}, api.Duration(20*time.Second)
+	return job
+}
+
+func TestOptionalInputInTransitLeavesTheHeldInstanceInUse(t *testing.T) {
+	runWithUplink(t, func(t *testing.T, fleet *uplinkFleet, hq, site *testRealm) {
+		hq.applyJobs(newOptionalForecastJob(), newSiteJob("plan/{n}", "forecast/{n}"))
+		held := fleet.buildLargeModel("hq/model/1")
+		fleet.fetchedRunIDs.Store(held, nil)
+		site.build("site/plan/1")
+		latest := fleet.buildLargeModel("hq/model/1")
+		id := site.createWant("site/forecast/2")
+		advanceTime(15 * time.Second)
+		require.False(t, site.getWant(id).State.IsTerminal(), "optional_after has not passed")
+
+		for _, name := range []string{"site/forecast/1", "site/forecast/2", "site/plan/1", "site/plan/2", "site/plan/3"} {
+			require.True(t, site.buildWithin(name, 50*time.Second).Stale, name)
+			site.restartNode()
+		}
+		forecasts := []string{"site/forecast/1", "site/forecast/2", "site/forecast/3"}
+		for _, name := range forecasts {
+			site.requireInputRun(name, held)
+			site.requireRunCount(name, 1)
+		}
+
+		fleet.fetchedRunIDs.Store(latest, nil)
+		site.requireIdle()
+		site.requireStale()
+		for _, name := range forecasts {
+			site.requireInputRun(name, latest)
+			site.requireRunCount(name, 2)
+		}
+	})
+}
+
+func TestWantIsStaleWhileAnOmittedInputIsInTransit(t *testing.T) {
+	runWithUplink(t, func(t *testing.T, fleet *uplinkFleet, hq, site *testRealm) {
+		hq.applyJobs(newOptionalForecastJob())
+		first := fleet.buildLargeModel("hq/model/1")
+		require.True(t, site.buildWithin("site/forecast/1", time.Minute).Stale)
+		require.Equal(t, api.PartitionStale, site.getPartition("site/forecast/1").State)
+		site.requireRunCount("site/forecast/1", 1)
+
+		fleet.fetchedRunIDs.Store(first, nil)
+		site.requireIdle()
+		site.requireInputRun("site/forecast/1", first)
+		require.False(t, site.build("site/forecast/1").Stale)
+	})
+}
+
+func TestInputThatIsRebuiltFasterThanItArrivesDelaysAWantOnce(t *testing.T) {
+	runWithUplink(t, func(t *testing.T, fleet *uplinkFleet, _, site *testRealm) {
+		fleet.fetchedRunIDs.Store(fleet.buildLargeModel("hq/model/1"), nil)
+		awaited := fleet.buildLargeModel("hq/model/1")
+		id := site.createWant("site/forecast/1")
+		advanceTime(10 * time.Second)
+		latest := fleet.buildLargeModel("hq/model/1")
+		advanceTime(time.Minute)
+		site.requireRunCount("site/forecast/1", 0)
+
+		fleet.fetchedRunIDs.Store(awaited, nil)
+		advanceTime(time.Minute)
+		want := site.getWant(id)
+		require.Equal(t, api.WantSatisfied, want.State)
+		require.True(t, want.Stale)
+		site.requireInputRun("site/forecast/1", awaited)
+		site.requireRunCount("site/forecast/1", 1)
+
+		fleet.fetchedRunIDs.Store(latest, nil)
+		site.requireIdle()
+		site.requireInputRun("site/forecast/1", latest)
+	})
+}
+
+func TestWantIsStaleWhileTheDefinitionOfItsJobIsDelayed(t *testing.T) {
+	runWithUplink(t, func(t *testing.T, fleet *uplinkFleet, hq, site *testRealm) {
+		added := fleet.buildLargeModel("hq/model/2")
+		hq.setJobDuration(time.Second)
+		require.False(t, site.build("site/forecast/1").Stale)
+		hq.applyJobs(newSiteJob("forecast/{n}", "@hq/model/1", "@hq/model/2"))
+		advanceTime(5 * time.Second)
+		for _, name := range []string{"site/forecast/1", "site/forecast/2"} {
+			require.True(t, site.buildWithin(name, 10*time.Second).Stale, name)
+			require.Equal(t, api.PartitionStale, site.getPartition(name).State)
+		}
+
+		hq.applyJobs(newSiteJob("forecast/{n}", "@hq/model/1"))
+		advanceTime(5 * time.Second)
+		require.False(t, site.build("site/forecast/1").Stale)
+		fleet.fetchedRunIDs.Store(added, nil)
+	})
+}
+
+func TestCutOffSiteUsesNoHeldInstanceWithATaintedHiddenInput(t *testing.T) {
+	runWithUplink(t, func(t *testing.T, fleet *uplinkFleet, hq, site *testRealm) {
+		store := &hidingStore{Store: filteredStatusStore{site.settings.Store}, stream: "hq/build/partition/features"}
+		store.isHidden.Store(true)
+		site.settings.Store = store
+		site.restartNode()
+		model := newSourceJob("model/{n}", api.JobSource{StreamPrefix: "training/"})
+		model.Inputs = []string{"features"}
+		hq.applyJobs(newJob("raw/{name}"), newJob("features", "raw/bad"), model)
+		fleet.fetchedRunIDs.Store(fleet.buildLargeModel("hq/model/1"), nil)
+		site.build("site/forecast/1")
+
+		hq.applyJobs(newJob("features", "raw/good"))
+		call(t, hq.RebuildJob, api.JobRequest{Name: "features"})
+		advanceTime(time.Minute)
+		latest := hq.getPartition("hq/model/1").RunID
+		request := api.CreateTaintRequest{Partition: "hq/raw/bad", DryRun: true}
+		require.Equal(t, []string{"hq/raw/bad"}, call(t, hq.CreateTaint, request).Partitions)
+		request.DryRun = false
+		require.Equal(t, []string{"hq/raw/bad"}, call(t, hq.CreateTaint, request).Partitions)
+		advanceTime(10 * time.Second)
+		require.Equal(t, latest, hq.getPartition("hq/model/1").RunID)
+		require.Equal(t, api.PartitionTainted, site.getPartition("site/forecast/1").State)
+
+		fleet.setLinkState(false)
+		site.createWant("site/forecast/2")
+		advanceTime(2 * time.Minute)
+		site.requireRunCount("site/forecast/2", 0)
+		fleet.fetchedRunIDs.Store(latest, nil)
+	})
+}

@@ -1,0 +1,83 @@
+package scheduler
+
+import (
+	"slices"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/orchestrator/jobspec"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
+	"github.com/kolvana/realmlog/internal/orchestrator/partition"
+)
+
+// A run waits for the chunks of a responsive owner's instance, but for one transfer of each input, and for an
+// optional input only until optional_after. The instance then counts as undelivered, so the run reads the one that is held.
+
+// maxAwaitedInstances bounds the instances of one input in schedulerCore.awaitedOutputs.
+const maxAwaitedInstances = 16
+
+// transit names an instance whose chunks the realm lacks, and a local partition that needs it.
+type transit struct {
+	consumer string
+	instance api.Instance
+}
+
+type transitResult struct {
+	input     model.Input
+	isOverdue bool
+}
+
+// isOverdueTransit reports whether the realm lacks the chunks of input, and consumer no longer waits for them.
+func (d *deliveryTracker) isOverdueTransit(consumer string, input model.Input) bool {
+	core, key := d.core, transit{consumer, input.Instance}
+	isLacking := core.environment.LacksOutput != nil && core.environment.LacksOutput(input)
+	isOverdue := isLacking && (core.hasAwaitedOutput(consumer, input.Partition) || core.isOverdueOptionalInput(consumer, input.Partition)) && core.demandOutput(input)
+	if previous, isKnown := d.transits[key]; isKnown && previous.isOverdue != isOverdue {
+		d.outdatedConsumers[consumer] = true
+	} else if isLacking {
+		d.transits[key] = transitResult{input, isOverdue}
+	} else {
+		delete(d.transits, key)
+	}
+	return isOverdue
+}
+
+// recordAwaitedOutput also keeps the fetch of the first awaited instance of that input running, which a later record would end.
+func (s *schedulerCore) recordAwaitedOutput(consumer string, input model.Input) {
+	if s.awaitedOutputs[consumer] == nil {
+		s.awaitedOutputs[consumer] = make(map[string][]model.Input)
+	}
+	awaited := s.awaitedOutputs[consumer][input.Partition]
+	if len(awaited) == 0 || awaited[len(awaited)-1].RunID != input.RunID {
+		awaited = append(awaited, input)
+	}
+	if len(awaited) > maxAwaitedInstances {
+		awaited = slices.Delete(awaited, 1, 2)
+	}
+	s.awaitedOutputs[consumer][input.Partition] = awaited
+	s.demandOutput(awaited[0])
+}
+
+// hasAwaitedOutput reports whether the realm holds an instance of input for which the next run of consumer has waited.
+func (s *schedulerCore) hasAwaitedOutput(consumer, input string) bool {
+	return slices.ContainsFunc(s.awaitedOutputs[consumer][input], func(awaited model.Input) bool { return !s.environment.LacksOutput(awaited) })
+}
+
+// isOverdueOptionalInput reports whether consumer has wants whose optional_after has passed, and does not require input.
+func (s *schedulerCore) isOverdueOptionalInput(consumer, input string) bool {
+	target := s.state.Targets[consumer]
+	if !hasWants(target) || slices.Contains(target.DiscoveredInputs, input) {
+		return false
+	}
+	job, values := s.state.ActiveJobs().FindJob(consumer)
+	if job == nil || len(job.Info.OptionalInputs) == 0 || !s.hasPassed(computeOptionalDeadline(target, job)) {
+		return false
+	}
+	scope := jobspec.InputScope{Job: job.Spec, Realm: s.state.Realm, Values: values, MatchRealms: func(pattern string) ([]string, error) {
+		owner := partition.Realm(input)
+		return slices.DeleteFunc([]string{owner}, func(string) bool { return !api.MatchRealm([]string{pattern}, owner) }), nil
+	}}
+	return !slices.ContainsFunc(job.Info.Inputs, func(template string) bool {
+		required, _ := scope.ExpandInputs([]string{template}) // A pattern that does not match the owner is an error.
+		return slices.Contains(required, input)
+	})
+}
