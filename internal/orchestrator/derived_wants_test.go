@@ -115,3 +115,45 @@ func TestOptionalPredecessorIsUsedButNotRequested(t *testing.T) {
 		})
 	}
 }
+
+func TestOptionalPredecessorInAListIsNotRequested(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		soil := newJob("soil/{day}")
+		soil.OptionalInputs, soil.OptionalAfter = []string{"{weather,soil}/{day-1}"}, api.Duration(time.Second)
+		site.applyJobs(soil, newJob("weather/{day}"))
+		site.startWorker("w", 4)
+		site.createWant("site/soil/2027-01-10")
+		advanceTime(10 * time.Second)
+		site.requireRunCount("site/soil/2027-01-09", 0)
+		site.requireRunCount("site/weather/2027-01-09", 1)
+	})
+}
+
+func TestOptionalPredecessorBehindAHiddenJobIsRequestedOnce(t *testing.T) {
+	for name, test := range map[string]struct {
+		optionalInput, modelInput string
+		optionalAfter             time.Duration
+	}{
+		"omitted":       {"@hq/model/{day-1}", "@site/forecast/{day}", 100 * time.Millisecond},
+		"awaited":       {"@hq/model/{day-1}", "@site/forecast/{day}", 10 * time.Second},
+		"hidden offset": {"@hq/model/{day}", "@site/forecast/{day-1}", time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithHeadquarters(t, func(t *testing.T, hq, site *testRealm, _ *atomic.Bool) {
+				store := &hidingStore{Store: site.store, stream: "hq/build/job/model"}
+				store.isHidden.Store(true)
+				site.settings.Store, site.settings.TrustedRealms = store, nil
+				site.restartNode()
+				forecast := newJob("forecast/{day}")
+				forecast.OptionalInputs, forecast.OptionalAfter = []string{test.optionalInput, "@hq/weather/{day}"}, api.Duration(test.optionalAfter)
+				site.applyJobs(forecast)
+				hq.applyJobs(newJob("model/{day}", test.modelInput), newJob("weather/{day}"))
+				site.createWant("site/forecast/2027-01-10")
+				advanceTime(time.Minute)
+				require.Len(t, call(t, site.ListPartitions, api.BuildListRequest{}).Partitions, 2)
+				require.Len(t, site.getPartition("site/forecast/2027-01-10").Inputs, 2)
+				require.Len(t, site.getPartition("site/forecast/2027-01-09").Inputs, 1)
+			})
+		})
+	}
+}

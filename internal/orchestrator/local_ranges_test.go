@@ -102,3 +102,12 @@ func TestBackfillCountsCompactTimesAsTimes(t *testing.T) {
 		require.Equal(t, request.Partition, call(t, hq.CreateBackfill, request).Partition)
 	})
 }
+
+func TestConstantInputCountsCompactTimesAsTimes(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		site.applyJobs(newTimedJob("raw/{date}", "date", "%Y%m%d"), newJob("total", "raw/{20270130..20270202}"))
+		site.startWorker("w", 8)
+		site.build("site/total")
+		require.Len(t, site.getPartition("site/total").Inputs, 4)
+	})
+}

@@ -15,13 +15,13 @@ var compactUnits = map[string]string{"%Y%m": "month", "%Y%m%d": "day", "%Y%m%d%H
 // AddIntervalUnits returns the range text with a unit in each interval of numbers that the job of its names reads as times.
 func AddIntervalUnits(text string, findJob JobFinder) (_ string, err error) {
 	names, _ := partition.SplitLocalTime(text)
-	sample, isValid := partition.NewSample(names)
-	if !isValid {
-		return text, nil
-	}
 	withUnits := partition.AddIntervalUnits(names, func(first string) string {
 		var job *Spec
-		if job, err = findJob(sample.Name); job == nil {
+		sample, isValid := partition.NewSample(names)
+		if isValid && err == nil {
+			job, err = findJob(sample.Name)
+		}
+		if job == nil {
 			return ""
 		}
 		_, path := api.SplitStream(sample.Name)

@@ -91,11 +91,14 @@ func (s InputScope) parseRange(text string) (partition.Range, error) {
 		// The job of the input is unknown until a want.
 		text = partition.LocalTime{Zone: "UTC"}.AppendTo(names)
 	}
-	localized, err := LocalizeRange(text, s.findJob)
+	text, err := AddIntervalUnits(text, s.findJob)
+	if err == nil {
+		text, err = LocalizeRange(text, s.findJob)
+	}
 	if err != nil {
 		return partition.Range{}, err
 	}
-	return partition.ParseInputRange(localized)
+	return partition.ParseInputRange(text)
 }
 
 func (s InputScope) substituteRanges(template string, calendar *inputCalendar) (ranges []string, _ error) {

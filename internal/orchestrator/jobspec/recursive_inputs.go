@@ -10,7 +10,7 @@ import (
 func (s InputScope) FindPredecessors() (predecessors map[string]string, _ error) {
 	predecessors = make(map[string]string)
 	for _, template := range s.Job.OptionalInputs {
-		// The inputs of one template have one job, so the first shows whether the others need a search.
+		// The search visits each job once, which shows whether each input needs its own.
 		if first, err := s.searchTemplate(template, inputSearch{s.Job, false, make(map[inputVisit]bool)}); err != nil {
 			return nil, err
 		} else if first == "" {
@@ -41,7 +41,7 @@ type inputVisit struct {
 	hasOffset bool
 }
 
-// searchTemplate is searchPartition for the first partition of template.
+// searchTemplate is searchPartition for the partitions of template in its first realm.
 func (s InputScope) searchTemplate(template string, search inputSearch) (string, error) {
 	ranges, err := s.listRanges(template)
 	if api.IsTransient(err) {
@@ -52,11 +52,14 @@ func (s InputScope) searchTemplate(template string, search inputSearch) (string,
 	names, err := s.parseRange(ranges[0])
 	if api.IsTransient(err) {
 		return "", err
-	} else if names.Len() == 0 {
-		return "", nil
 	}
 	search.hasOffset = search.hasOffset || hasOffset(template)
-	return s.searchPartition(names.At(0), search)
+	for name := range names.All() {
+		if found, err := s.searchPartition(name, search); found != "" || err != nil {
+			return found, err
+		}
+	}
+	return "", nil
 }
 
 // searchPartition returns the partition of search.target that name is or is built from, with an offset on the way, or "".

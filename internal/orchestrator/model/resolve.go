@@ -2,6 +2,8 @@ package model
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
 	"slices"
 
 	"github.com/kolvana/realmlog/api"
@@ -22,6 +24,8 @@ type Resolution struct {
 	MissingOptional, Omitted []string
 	// MissingPredecessors has, for a part of MissingOptional, the unbuilt partition of the same job that it is or needs.
 	MissingPredecessors map[string]string
+	// OptionalKeys has, for each of MissingOptional, the Job.ComputeTemplateKey of the template that names it.
+	OptionalKeys map[string]string
 	// Lost is the part of Missing whose record, if there was one, is in the lost prefix of a mirror.
 	Lost []string
 	// Required has the inputs that are not optional, in name order.
@@ -101,9 +105,33 @@ func (r *Resolution) resolveInputs(readHead HeadReader, discoveredInputs []strin
 		}
 	}
 	if err == nil && len(r.MissingOptional) > 0 {
-		err = r.findMissingPredecessors(readHead, scope)
+		err = cmp.Or(r.findMissingPredecessors(readHead, scope), r.findOptionalKeys(scope))
 	}
 	return err
+}
+
+func (r *Resolution) findOptionalKeys(scope jobspec.InputScope) error {
+	r.OptionalKeys = make(map[string]string, len(r.MissingOptional))
+	for _, template := range r.Job.Info.OptionalInputs {
+		inputs, err := scope.ExpandInputs([]string{template})
+		if err != nil {
+			return err
+		}
+		key := r.Job.ComputeTemplateKey(template)
+		for _, input := range inputs {
+			if _, isMissing := slices.BinarySearch(r.MissingOptional, input); isMissing {
+				r.OptionalKeys[input] = key
+			}
+		}
+	}
+	return nil
+}
+
+// ComputeTemplateKey returns a digest of one of the job's templates that is equal in each realm that has this definition.
+// It includes the time of the definition, so that another realm cannot confirm a guess of its names.
+func (j *Job) ComputeTemplateKey(template string) string {
+	digest := sha256.Sum256(Encode([]any{j.Info.Realm, j.Info.Name, j.Info.UpdatedAt.UnixMicro(), template}))
+	return hex.EncodeToString(digest[:8])
 }
 
 func (r *Resolution) findMissingPredecessors(readHead HeadReader, scope jobspec.InputScope) error {

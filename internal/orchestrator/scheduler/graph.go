@@ -26,6 +26,8 @@ type vertex struct {
 	discoveredCount int
 	// required is what its wants demand of missing.
 	required requirement
+	// optionalKeys is that of its last model.Resolution.
+	optionalKeys map[string]string
 	// cycle is a cycle across realms that cycleInput, which is among missing, closes.
 	cycle      []string
 	cycleInput string
@@ -44,6 +46,8 @@ type demand struct {
 	parent *vertex
 	// depth counts the earlier partitions on the path, and crossings its entries into another realm.
 	depth, crossings int
+	// optionalKeys is model.Rank.OptionalKeys for the whole path.
+	optionalKeys []string
 }
 
 // compareDemands orders the better demand first. Among those with one root, more crossings are better.
@@ -75,6 +79,7 @@ func (v *vertex) computeDemand(target *model.Target) demand {
 			continue
 		}
 		own := demand{rank: want.ComputeRank(jobPriority)}
+		own.optionalKeys = own.rank.OptionalKeys
 		if len(own.rank.Ancestors) > 0 {
 			own.depth, own.crossings = own.rank.CountAncestors(), own.rank.CountCrossings()+1
 		}
@@ -85,16 +90,20 @@ func (v *vertex) computeDemand(target *model.Target) demand {
 	return best
 }
 
-// deriveDemand returns the demand of the vertex for its inputs.
-func (v *vertex) deriveDemand() demand {
-	return demand{rank: v.demand.rank, parent: v, depth: v.demand.depth + 1, crossings: v.demand.crossings}
+// deriveDemand returns the demand of the vertex for the partition input.
+func (v *vertex) deriveDemand(input string) demand {
+	derived := demand{rank: v.demand.rank, parent: v, depth: v.demand.depth + 1, crossings: v.demand.crossings, optionalKeys: v.demand.optionalKeys}
+	if key := v.optionalKeys[input]; key != "" && !slices.Contains(derived.optionalKeys, key) {
+		derived.optionalKeys = append(slices.Clip(derived.optionalKeys), key)
+	}
+	return derived
 }
 
 // propagateDemand tells input about the demand of its waiter v, and reports whether that may change the demand of input.
 func (v *vertex) propagateDemand(input *vertex) bool {
 	order := compareDemands(v.demand, input.inherited)
 	if order < 0 {
-		input.inherited = v.deriveDemand()
+		input.inherited = v.deriveDemand(input.name)
 		return true
 	}
 	hasDecreased := order > 0 && input.inherited.parent == v
@@ -111,7 +120,7 @@ func (v *vertex) recomputeInherited() {
 	}
 	v.inherited, v.isInheritedStale = demand{}, false
 	if best != nil {
-		v.inherited = best.deriveDemand()
+		v.inherited = best.deriveDemand(v.name)
 	}
 }
 

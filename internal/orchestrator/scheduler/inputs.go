@@ -271,6 +271,7 @@ func (s *wantScheduler) requestRemoteInput(input *vertex, wants []*model.Want) e
 	}
 	rank := *input.inherited.rank
 	rank.SetAncestors(ancestors, input.inherited.crossings)
+	rank.OptionalKeys = input.inherited.optionalKeys
 	// The new want comes first, so that the input keeps its run and its count of attempts.
 	batch, err := s.createInputWant(input, &rank, s.redactRank(rank, partition.Realm(input.name)))
 	cancelInputWants(batch, wants, "replaced by a want with another rank")

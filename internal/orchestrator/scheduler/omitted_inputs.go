@@ -28,8 +28,11 @@ func (s *wantScheduler) listOmittedInputWants(run *model.RunScheduled, ready *ca
 			isRequested[want.Partition] = true
 		}
 	}
+	v := s.ensureVertex(run.Partition)
 	for _, input := range run.OmittedInputs {
-		if _, hasFailed := s.state.FindInputFailure(s.state.Targets[run.Partition], input); !hasFailed && !isRequested[input] && !s.isEndlessInput(&ready.Resolution, input) {
+		if _, hasFailed := s.state.FindInputFailure(s.state.Targets[run.Partition], input); !hasFailed && !isRequested[input] && !s.isEndlessInput(v, &ready.Resolution, input) {
+			rank := rank
+			rank.OptionalKeys = v.deriveDemand(input).optionalKeys
 			wants = append(wants, model.WantCreated{
 				Partition: input, Source: model.SourceOptional, Priority: rank.Priority, InheritedRank: &rank, ConsumerBackfillID: backfillID, Tick: run.Tick,
 			})

@@ -24,7 +24,9 @@ const (
 // inputs to request, which include omitted ones, so that their runs continue. One that has failed is not requested again.
 //
 // The deadline counts from the oldest want. A rebuild does not wait again for what the last instance lacked.
-func (s *wantScheduler) omitOptionalInputs(name string, target *model.Target, status *model.Status, resolution *model.Resolution) (requested []string, _ error) {
+func (s *wantScheduler) omitOptionalInputs(v *vertex, target *model.Target, status *model.Status, resolution *model.Resolution) (requested []string, _ error) {
+	name := v.name
+	v.optionalKeys = resolution.OptionalKeys
 	if resolution.Job == nil || len(resolution.Job.Info.OptionalInputs) == 0 {
 		return resolution.Missing, nil
 	}
@@ -48,7 +50,7 @@ func (s *wantScheduler) omitOptionalInputs(name string, target *model.Target, st
 		isLost = isLost && (!wasOmitted || reportPosition > 0)
 		isOptional = isOptional && (!isLost || !s.hasLostInstance(target, previous, input, reportPosition > 0))
 		_, hasFailed := s.state.FindInputFailure(target, input)
-		if !isOptional || !hasFailed && !s.isEndlessInput(resolution, input) && !slices.Contains(unusable, input) {
+		if !isOptional || !hasFailed && !s.isEndlessInput(v, resolution, input) && !slices.Contains(unusable, input) {
 			requested = append(requested, input)
 		}
 		awaitsOwner := isLost && !hasFailed && now.Before(start.Add(lostInputTimeout))
@@ -67,8 +69,11 @@ func (s *wantScheduler) omitOptionalInputs(name string, target *model.Target, st
 }
 
 // isEndlessInput reports whether a request for the optional input would build a predecessor that no want names.
-// That would request its own predecessor, without an end.
-func (s *wantScheduler) isEndlessInput(resolution *model.Resolution, input string) bool {
+// That would request its own predecessor, without an end. If a job on the way is unknown here, the demand of v shows it one predecessor later.
+func (s *wantScheduler) isEndlessInput(v *vertex, resolution *model.Resolution, input string) bool {
+	if slices.Contains(v.demand.optionalKeys, resolution.OptionalKeys[input]) {
+		return true
+	}
 	predecessor, isMissing := resolution.MissingPredecessors[input]
 	target := s.state.Targets[predecessor]
 	return isMissing && (target == nil || !slices.ContainsFunc(target.Wants, func(want *model.Want) bool { return !isInputSource(want.Source) }))

@@ -312,7 +312,7 @@ func (s *wantScheduler) resolveRun(name string, status *model.Status, discovered
 
 // collectInputs requests the inputs that the partition of v lacks, or has only outdated instances of. It reports whether it waits for none.
 func (s *wantScheduler) collectInputs(v *vertex, target *model.Target, status *model.Status, resolution *model.Resolution) (_ coverage, hasInputs bool, _ error) {
-	requested, err := s.omitOptionalInputs(v.name, target, status, resolution)
+	requested, err := s.omitOptionalInputs(v, target, status, resolution)
 	if err != nil {
 		return coverage{}, false, err
 	}
