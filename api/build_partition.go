@@ -62,7 +62,7 @@ type Partition struct {
 	// OmittedInputs are the optional inputs that the current instance was built without.
 	OmittedInputs []string `json:"omitted_inputs,omitempty"`
 	// Unconfirmed is true if the instance can be stale or tainted for a cause that only another realm can see. A want asks that realm.
-	// It is also true if the check of an output from before a restore or a promotion has not ended.
+	// It is also true if a realm among its sources is cut off, or if the check of an output from before a restore or a promotion has not ended.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
 	// Message says why the partition failed, is tainted or is stale, or that its inputs have several code versions.
 	Message   string    `json:"message,omitempty"`

@@ -11,3 +11,5 @@
 **Test.** `TestHourlyScheduleBuildsADayOf25HoursAfterItsEnd`.
 
 **Cost.** None.
+
+Another tester found the same with `@every 1h`, which the fix had excluded. The test is `TestIntervalScheduleBuildsADayOf25HoursAfterItsEnd`.

@@ -8,6 +8,8 @@
 
 **Fix.** The scheduler remembers the instances for which a run has waited, and keeps fetching the first. Once it holds one, the later ones count as [undelivered](held-instances.md) for that run.
 
-**Test.** `TestInputThatIsRebuiltFasterThanItArrivesDelaysAWantOnce`.
+A fetch without a waiting run had the same fault, by reading: each new record canceled it. It now ends first.
+
+**Tests.** `TestInputThatIsRebuiltFasterThanItArrivesDelaysAWantOnce` and `TestRunningPrefetchOutlastsTheRecordOfASuccessor`.
 
 **Cost.** Such a want says `stale`. A new leader waits for one more transfer.

@@ -26,3 +26,7 @@ The taint first skipped retired realms. In 2 of 700 simulated seeds, such a real
 ## Limit
 
 The earlier release records no trace, so what it has built early is not found.
+
+An error that is corrected during a longer power cut is not found either, and no rule can find it. A clock that steps 12 minutes ahead and is corrected in a cut of 20 gives the same readings,
+and so the same log, as one that was 12 minutes behind, is corrected by that step, and loses power for 8. A linked realm that disagreed would have kept the step from being accepted.
+Assuming the error would taint, at each restart, all that was scheduled since any step forward, or since any earlier outage, which looks like one. A job with sources is repaired by its late events.

@@ -136,6 +136,9 @@ func (o *Orchestrator) CancelBackfill(ctx context.Context, request api.CancelReq
 		return backfillOperations.cancelItem(q, id, request.Reason)
 	}
 	backfill, _, err := describeBackfill(q, o.config.Realm, id)
+	if err == nil && backfill.State == api.BackfillFailed {
+		err = q.cancelItem(func(batch *model.Batch) { batch.CancelRepetitions(id, backfill.Partition) })
+	}
 	if err != nil || backfill.State.IsTerminal() {
 		return backfill, err
 	}

@@ -321,6 +321,17 @@ func TestWantSaysThatARealmAmongItsSourcesIsCutOffOrCatchingUp(t *testing.T) {
 	})
 }
 
+func TestPartitionSaysThatARealmAmongItsSourcesIsCutOff(t *testing.T) {
+	runWithUplink(t, func(t *testing.T, fleet *uplinkFleet, hq, _ *testRealm) {
+		hq.applyJobs(newSourceJob("usage", api.JobSource{StreamPrefix: "@site*/meter/"}))
+		hq.build("hq/usage")
+		require.False(t, hq.getPartition("hq/usage").Unconfirmed)
+		fleet.setLinkState(false)
+		advanceTime(time.Minute)
+		require.True(t, hq.getPartition("hq/usage").Unconfirmed)
+	})
+}
+
 func TestOutputThatItsOwnerHasLostIsRebuiltForAScheduledConsumerInAnotherRealm(t *testing.T) {
 	runWithUplink(t, func(t *testing.T, fleet *uplinkFleet, hq, site *testRealm) {
 		lost := fleet.buildLargeModel("hq/model/1")

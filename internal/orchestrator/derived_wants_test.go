@@ -117,7 +117,7 @@ func TestOptionalPredecessorIsUsedButNotRequested(t *testing.T) {
 }
 
 func TestOptionalPredecessorInAListIsNotRequested(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+	runInVirtualTime(t, func(_ *testing.T, site *testRealm) {
 		soil := newJob("soil/{day}")
 		soil.OptionalInputs, soil.OptionalAfter = []string{"{weather,soil}/{day-1}"}, api.Duration(time.Second)
 		site.applyJobs(soil, newJob("weather/{day}"))
@@ -155,5 +155,32 @@ func TestOptionalPredecessorBehindAHiddenJobIsRequestedOnce(t *testing.T) {
 				require.Len(t, site.getPartition("site/forecast/2027-01-09").Inputs, 1)
 			})
 		})
+	}
+}
+
+func TestCancelOfAFailedBackfillEndsItsRepetitions(t *testing.T) {
+	for _, partitions := range []string{"site/forecast/{1..8}", "site*/forecast/{1..8}"} {
+		for _, requester := range []string{"site", "hq"} {
+			if requester == "site" && hasRealmPattern(partitions) {
+				continue
+			}
+			t.Run(requester+" "+partitions, func(t *testing.T) {
+				runWithHeadquarters(t, func(t *testing.T, hq, site *testRealm, _ *atomic.Bool) {
+					realm := map[string]*testRealm{"site": site, "hq": hq}[requester]
+					site.applyJobs(newJob("model"), newJob("forecast/{n}", "model"))
+					site.setFailingPartitions("site/model")
+					call(t, realm.CreateBackfill, api.CreateBackfillRequest{ID: "b", Partition: partitions, MaxActive: 2})
+					require.Equal(t, api.BackfillFailed, call(t, realm.GetBackfill, api.GetRequest{ID: "b", Wait: true}).State)
+					site.setJobDuration(time.Minute)
+					site.build("site/model")
+					advanceTime(30 * time.Second)
+					require.Equal(t, 2, site.countLiveRuns())
+
+					require.Equal(t, api.BackfillFailed, call(t, realm.CancelBackfill, api.CancelRequest{ID: "b"}).State)
+					site.requireIdle()
+					require.Len(t, call(t, site.ListPartitions, api.BuildListRequest{State: string(api.PartitionBuilt)}).Partitions, 1)
+				})
+			})
+		}
 	}
 }

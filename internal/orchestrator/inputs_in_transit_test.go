@@ -135,3 +135,50 @@ func TestCutOffSiteUsesNoHeldInstanceWithATaintedHiddenInput(t *testing.T) {
 		fleet.fetchedRunIDs.Store(latest, nil)
 	})
 }
+
+// cutOffWithSuccessorInTransit leaves the site with an earlier model, and returns the run of the later one.
+func (f *uplinkFleet) cutOffWithSuccessorInTransit() (latestRunID string) {
+	f.fetchedRunIDs.Store(f.buildLargeModel("hq/model/1"), nil)
+	latestRunID = f.buildLargeModel("hq/model/1")
+	f.setLinkState(false)
+	advanceTime(time.Minute)
+	return latestRunID
+}
+
+func TestRunThatReadsAHeldInstanceEndsWithItsLastWant(t *testing.T) {
+	runWithUplink(t, func(t *testing.T, fleet *uplinkFleet, _, site *testRealm) {
+		site.applyJobs(newJob("plan/{n}", "forecast/{n}"))
+		fleet.cutOffWithSuccessorInTransit()
+		site.setJobDuration(time.Hour)
+		ids := []string{site.createWant("site/forecast/1"), site.createWant("site/plan/2")}
+		advanceTime(10 * time.Second)
+		require.Equal(t, 2, site.countLiveRuns())
+		for _, id := range ids {
+			call(t, site.CancelWant, api.CancelRequest{ID: id})
+		}
+		site.requireIdle()
+		require.Len(t, site.readRuns(), 2)
+	})
+}
+
+func TestPartitionThatReadsAHeldInstanceKeepsItsRebuildDelay(t *testing.T) {
+	runWithUplink(t, func(t *testing.T, fleet *uplinkFleet, _, site *testRealm) {
+		job := newSourceJob("estimate", api.JobSource{StreamPrefix: "sensor/"})
+		job.Inputs, job.RebuildDelay = []string{"@hq/model/1"}, api.Duration(time.Minute)
+		site.applyJobs(job)
+		latest := fleet.cutOffWithSuccessorInTransit()
+		site.build("site/estimate")
+		for range 10 {
+			site.appendReading("sensor/1", "{}")
+			advanceTime(3 * time.Second)
+		}
+		site.requireRunCount("site/estimate", 1)
+		advanceTime(2 * time.Minute)
+		site.requireRunCount("site/estimate", 2)
+
+		fleet.setLinkState(true)
+		fleet.fetchedRunIDs.Store(latest, nil)
+		site.requireIdle()
+		site.requireInputRun("site/estimate", latest)
+	})
+}

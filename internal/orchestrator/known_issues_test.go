@@ -51,3 +51,34 @@ func TestKnownIssueConsumerFinishesUnderContinuousLateEventsOfARealmAtFormatVers
 		knownissue.ExpectFailure(t, hq.getWant(wantID).State == api.WantSatisfied, "that realm announces each late event as a taint, which cancels the run of the consumer")
 	})
 }
+
+func TestKnownIssueOwnerRepeatsNoInputOfACanceledBackfill(t *testing.T) {
+	runWithHeadquarters(t, func(t *testing.T, hq, site *testRealm, _ *atomic.Bool) {
+		site.applyJobs(newJob("model"), newJob("forecast/{n}", "model"))
+		hq.applyJobs(newJob("report/{n}", "@site/forecast/{n}"))
+		site.setFailingPartitions("site/model")
+		call(t, hq.CreateBackfill, api.CreateBackfillRequest{ID: "b", Partition: "hq/report/{1..8}", MaxActive: 2})
+		call(t, hq.GetBackfill, api.GetRequest{ID: "b", Wait: true})
+		call(t, hq.CancelBackfill, api.CancelRequest{ID: "b"})
+		site.setJobDuration(time.Second)
+		site.build("site/model")
+		advanceTime(time.Minute)
+		knownissue.ExpectFailure(t, site.getPartition("site/forecast/1").State != api.PartitionBuilt, "a want for another realm's input does not name its backfill")
+	})
+}
+
+func TestKnownIssueEarlyTickIsRebuiltAfterAPowerCutThatIsLongerThanTheClockError(t *testing.T) {
+	runWithSteppedClock(t, func(t *testing.T, site *testRealm, clock *steppedClock) {
+		site.applyJobs(newTickJob())
+		site.startWorker("w", 4)
+		name := "site/tick/" + time.Now().UTC().Add(10*time.Minute).Format(tickLayout)
+		advanceTime(time.Second)
+		clock.setOffset(12 * time.Minute)
+		advanceTime(time.Minute)
+		site.requireRunCount(name, 1)
+		early := site.getPartition(name)
+		clock.restartWithOffset(20*time.Minute, 0)
+		advanceTime(time.Minute)
+		knownissue.ExpectFailure(t, site.getPartition(name).RunID != early.RunID, "the log is the same after a correct step and a shorter power cut")
+	})
+}

@@ -264,6 +264,9 @@ func isCancelRequest(event api.Event) bool {
 // cancelOperation cancels each want or backfill of view that has not ended.
 func (q *query) cancelOperation(view *operationView, reason string) error {
 	_, path := api.SplitStream(view.Partition)
+	if err := q.cancelRepetitions(view, path); err != nil {
+		return err
+	}
 	for {
 		batch := model.NewBatch(q.config.Realm, model.GenerateNonce())
 		for index, realm := range view.Realms {
@@ -294,6 +297,24 @@ func (q *query) cancelOperation(view *operationView, reason string) error {
 		}
 		q.confirmedRealms[q.config.Realm] = false
 	}
+}
+
+// cancelRepetitions concerns the realms in which a backfill of view, whose range has path, has ended with failed wants.
+func (q *query) cancelRepetitions(view *operationView, path string) error {
+	for index := 0; view.Kind == model.KindBackfill && index < len(view.Realms); {
+		batch := model.NewBatch(q.config.Realm, model.GenerateNonce())
+		for ; index < len(view.Realms) && !batch.IsFull(); index++ {
+			if request := view.requests[index]; request.hasEnded && request.FailedCount > 0 {
+				batch.CancelRepetitions(model.FormatRequestID(view.ID, index), view.Realms[index]+"/"+path)
+			}
+		}
+		if len(batch.Appends()) == 0 {
+			break
+		} else if err := q.appendBatch(batch); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // previewOperation calls preview for the first realms of plan, which together have at most maxPartitionCount partitions, and returns their count.

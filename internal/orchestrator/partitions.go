@@ -32,7 +32,7 @@ func describePartition(q *query, realm, path string) (api.Partition, string, err
 		return result, "", err
 	}
 	result.Output, result.Inputs, result.OmittedInputs = record.Output, record.Inputs, record.OmittedInputs
-	result.Unconfirmed = status.NeedsConfirmation || status.HasUnmirroredInput
+	result.Unconfirmed = status.NeedsConfirmation || status.HasUnmirroredInput || status.HasLaggingSource
 	if outputState == scheduler.OutputUnverified {
 		result.Unconfirmed, result.Message = true, cmp.Or(result.Message, "whether its output has outlasted a restore or a promotion is unknown, because the check has not ended")
 	}

@@ -46,7 +46,7 @@ func TestOptionalInputIsOmittedUntilItsChunksHaveArrived(t *testing.T) {
 				demandCount.Store(0)
 				advanceTime(10 * time.Second)
 				require.Positive(t, demandCount.Load(), "the fetch continues")
-				require.Equal(t, api.PartitionBuilt, hq.getPartition("hq/report/1").State)
+				require.Equal(t, api.PartitionStale, hq.getPartition("hq/report/1").State)
 				hq.requireRunCount("hq/report/1", 1)
 
 				id = hq.createWant("hq/report/2")

@@ -64,10 +64,19 @@ func (q *query) loadEvaluator(owner string) (*model.Evaluator, error) {
 	facts := *q.facts
 	facts.LacksOutput, facts.Upstreams = q.config.LacksOutput, q.config.Upstreams
 	facts.ReadUndoneRetirements = sync.OnceValues(q.readUndoneRetirements)
+	readTopology := sync.OnceValues(q.readTopology)
 	facts.ListActiveRealms = sync.OnceValues(func() ([]string, error) {
-		topology, err := q.readTopology()
+		topology, err := readTopology()
 		return topology.ListActiveRealms(), err
 	})
+	listCutOffRealms := sync.OnceValues(func() ([]string, error) {
+		topology, err := readTopology()
+		return slices.DeleteFunc(topology.ListActiveRealms(), func(realm string) bool { return !topology.IsCutOff(realm, q.config.Now()) }), err
+	})
+	facts.HasLaggingMirror = func(pattern string) bool {
+		realms, err := listCutOffRealms()
+		return err != nil || slices.ContainsFunc(realms, func(realm string) bool { return api.MatchRealm([]string{pattern}, realm) })
+	}
 	facts.FindImport = func(stream string) (cursor model.ImportCursor, err error) {
 		err = q.withState(q.config.Realm, func(state *model.State) { cursor = state.Imports[stream] })
 		return cursor, err

@@ -57,7 +57,7 @@ func TestConfirmationsNameTheRunsAndWantsThatTheyEnd(t *testing.T) {
 		console.waitForText("Run " + runID)
 	}
 	console.repeatUntilText("Wants @from:hq:second Job", openLiveRun)
-	console.repeatUntilText("This cancels 1 want. @from:hq:second", func() {
+	console.repeatUntilText("This cancels 1 want. @from:hq:second It also fails every want for a partition that waits for this one as an input.", func() {
 		openLiveRun()
 		console.waitForResult(`(document.querySelector("dialog")?.close(), document.querySelector("[data-action=cancel_run]")?.click())`)
 		console.waitForCount("dialog[open] button:disabled", 0)

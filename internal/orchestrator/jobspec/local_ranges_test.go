@@ -179,6 +179,13 @@ func TestHourlyScheduleBuildsADayOf25HoursAfterItsEnd(t *testing.T) {
 	require.Equal(t, parseInstant(t, "2027-10-31T23:05:00Z"), firstTicks["2027-10-31"])
 }
 
+func TestIntervalScheduleBuildsADayOf25HoursAfterItsEnd(t *testing.T) {
+	start := parseInstant(t, "2027-10-30T00:00:00Z")
+	schedule := api.Schedule{Cron: "@every 1h", TimeZone: "Europe/Amsterdam", Partition: "%Y-%m-%d", Offset: api.Duration(-24 * time.Hour)}
+	_, firstTicks := listBuilds(t, schedule, start, start.AddDate(0, 0, 3))
+	require.Equal(t, parseInstant(t, "2027-10-31T23:00:00Z"), firstTicks["2027-10-31"])
+}
+
 func TestInputWithAnOffsetLeavesTheTimeOfTheScheduleIntact(t *testing.T) {
 	spec, err := compileYAML(t, timedSource, `inputs: ["a/{slot-1}"]`, `schedule: {cron: "@hourly", partition: "rollup/%Y-%m-%dT%H"}`)
 	require.NoError(t, err)

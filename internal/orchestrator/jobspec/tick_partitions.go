@@ -77,7 +77,7 @@ func (t *Ticks) listPeriodStarts(tick time.Time) []time.Time {
 func (t *Ticks) listPartitionTimes(tick time.Time) (instants []time.Time) {
 	offset := time.Duration(t.definition.Offset)
 	if t.followsElapsedTime(t.readWallClock(tick)) {
-		if t.fields != nil && offset <= -24*time.Hour && !strings.Contains(t.definition.Partition, "%H") {
+		if offset <= -24*time.Hour && !strings.Contains(t.definition.Partition, "%H") {
 			// 24 elapsed hours before the last tick of a day of 25 hours are still that day.
 			return t.resolvePartitionTime(t.readWallClock(tick).Add(offset), tick)
 		}

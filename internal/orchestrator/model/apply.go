@@ -94,6 +94,9 @@ func (s *State) applySchedulerEvent(event api.Event) error {
 		}
 	case CancelStream(s.Realm):
 		s.CancelVersion, s.CancelSuffix = event.Version, suffix
+		if recorded, _ := Decode[CancelRecorded](event); recorded.FailedBackfillID != "" {
+			s.cancelBackfillWants(recorded.FailedBackfillID, true)
+		}
 	case ClockStream(s.Realm):
 		return applyData(event, TypeLeaseClockAdvanced, s.advanceLeaseClock)
 	case TimeStream(s.Realm):
@@ -228,20 +231,24 @@ func (s *State) applyBackfillEvent(id string, event api.Event) error {
 	case event.Seal:
 		delete(s.Backfills, id)
 		s.addBackfillCount(id, -1)
-		if event.Type == TypeBackfillCanceled {
-			s.cancelResumptions(id)
-		}
-		for _, want := range SortByCreation(s.Wants) {
-			isCanceledInput := want.ConsumerBackfillID == id && event.Type == TypeBackfillCanceled
-			if (want.BackfillID == id || isCanceledInput) && want.Outcome == nil {
-				s.detachWant(want)
-				s.decideWant(want, WantOutcome{State: api.WantCanceled, Message: "the backfill was canceled"})
-			}
-		}
+		s.cancelBackfillWants(id, event.Type == TypeBackfillCanceled)
 		return nil
 	}
 	return applyData(event, TypeBackfillAdvanced, func(progress BackfillProgress) {
 		backfill.Recorded = progress
 		backfill.Progress.CreatedCount = max(backfill.Progress.CreatedCount, progress.CreatedCount)
 	})
+}
+
+// cancelBackfillWants ends the open wants of the backfill id. With includesDerived, its repetitions and its wants for omitted inputs end too.
+func (s *State) cancelBackfillWants(id string, includesDerived bool) {
+	if includesDerived {
+		s.cancelResumptions(id)
+	}
+	for _, want := range SortByCreation(s.Wants) {
+		if (want.BackfillID == id || want.ConsumerBackfillID == id && includesDerived) && want.Outcome == nil {
+			s.detachWant(want)
+			s.decideWant(want, WantOutcome{State: api.WantCanceled, Message: "the backfill was canceled"})
+		}
+	}
 }

@@ -194,7 +194,7 @@ func (b *Batch) CancelWant(id, wantPartition string, outcome WantOutcome) {
 func (b *Batch) EndBackfill(id string, state api.BackfillState, progress BackfillProgress) {
 	b.AddFinal(KindBackfill.Stream(b.realm, id), api.StreamExists, BackfillEndTypes[state], progress)
 	if state == api.BackfillCanceled {
-		b.Add(CancelStream(b.realm), api.AnyVersion, TypeCancelRecorded, Empty{})
+		b.Add(CancelStream(b.realm), api.AnyVersion, TypeCancelRecorded, CancelRecorded{})
 	}
 }
 
@@ -206,6 +206,15 @@ func (b *Batch) CancelBackfill(id, partitions string, progress BackfillProgress)
 		return
 	}
 	b.EndBackfill(id, api.BackfillCanceled, progress)
+}
+
+// CancelRepetitions ends the repetitions of the wants that have failed the backfill id, which has ended.
+func (b *Batch) CancelRepetitions(id, partitions string) {
+	if owner := partition.Realm(partitions); owner != b.realm {
+		b.SendMessage(owner, Message{ID: id, CancelBackfill: true})
+		return
+	}
+	b.Add(CancelStream(b.realm), api.AnyVersion, TypeCancelRecorded, CancelRecorded{FailedBackfillID: id})
 }
 
 // ScheduleRun starts a run. The condition on partitionVersion, at which the

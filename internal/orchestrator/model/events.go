@@ -74,7 +74,7 @@ const (
 	TypeMessageSent        = "MessageSent" // has a Message
 	TypeStreamImported     = "StreamImported"
 	TypeMirrorsDeclared    = "MirrorsDeclared"
-	TypeCancelRecorded     = "CancelRecorded" // has no fields
+	TypeCancelRecorded     = "CancelRecorded"
 	// TypeOpenItemsListed needs format version 2.
 	TypeOpenItemsListed = "OpenItemsListed"
 
@@ -154,6 +154,8 @@ type WantCreated struct {
 	BackfillID string       `json:"backfill_id,omitempty"`
 	// ConsumerBackfillID names the backfill whose cancel ends this want for an optional input or repetition. It needs format version 3.
 	ConsumerBackfillID string `json:"consumer_backfill_id,omitempty"`
+	// PrecedingRunID names the run in whose append this rebuild was requested. It does not keep that run alive. An earlier release ignores it.
+	PrecedingRunID string `json:"preceding_run_id,omitempty"`
 	// Background and MaxActive are those of the ResumptionCause of a repetition. An earlier release ignores them.
 	Background bool `json:"background,omitempty"`
 	MaxActive  int  `json:"max_active,omitempty"`
@@ -482,6 +484,12 @@ type ImportCursor struct {
 func (c ImportCursor) Equal(other ImportCursor) bool {
 	c.Time, other.Time = c.Time.UTC(), other.Time.UTC()
 	return c == other
+}
+
+// CancelRecorded is the data of CancelStream. An earlier release ignores it.
+type CancelRecorded struct {
+	// FailedBackfillID names a backfill that had ended, and whose repetitions the event cancels.
+	FailedBackfillID string `json:"failed_backfill_id,omitempty"`
 }
 
 // MirrorsDeclared is the data of RelayedStream.

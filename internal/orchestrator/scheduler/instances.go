@@ -34,7 +34,9 @@ func (s *wantScheduler) classifyUse(want *model.Want, status *model.Status) (ins
 		return useAfterPoll, covered, err
 	}
 	// An explicit rebuild does not wait for further late events.
-	isRebuild := isObligation && status.DirectStaleness >= model.StaleLate
+	// A want that stays open for an undelivered input is none while the rebuild_delay of a late event runs.
+	isDelayed := status.HasUndeliveredInput && status.DirectStaleness < model.StaleDue && s.state.Stale[want.Partition] != nil
+	isRebuild := isObligation && status.DirectStaleness >= model.StaleLate && !isDelayed
 	if isRebuild && err == nil {
 		var start model.PartitionHead
 		start, err = s.lineage.ReadStart(want.Partition, status.Instance)

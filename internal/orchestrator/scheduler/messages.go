@@ -237,6 +237,8 @@ func (s *importScheduler) importBackfillCancel(batch *model.Batch, origin, origi
 	}
 	if err == nil && s.isOpen(batch, model.KindBackfill, id, backfill != nil) {
 		batch.EndBackfill(id, api.BackfillCanceled, progress)
+	} else if err == nil {
+		batch.CancelRepetitions(id, s.state.Realm)
 	}
 	return err
 }

@@ -80,9 +80,10 @@ func (s *wantScheduler) examineVertex(v *vertex, target *model.Target) (*candida
 	if len(v.waiters) == 0 && len(s.state.InputWants(v.name)) > 0 {
 		s.unneeded.push(key)
 	}
-	if !isNeeded && target != nil && len(target.Wants) == 0 && target.Run != nil {
-		_, err := s.revokeRun(key, target.Run, api.StreamExists,
+	if v.inherited.rank == nil && hasUnwantedRun(target) {
+		batch, err := s.revokeRun(key, target.Run, api.StreamExists,
 			model.RunOutcome{State: api.RunCanceled, Reason: model.ReasonNoWants, Message: "every want for the partition has ended"})
+		cancelInputWants(batch, target.Wants, "the run that it was to repeat is canceled")
 		return nil, err
 	}
 	if !isNeeded || !hasWants(target) {
@@ -110,6 +111,11 @@ func (s *wantScheduler) examineVertex(v *vertex, target *model.Target) (*candida
 		s.failUntilBuilt(v.name, v.cycleInput, model.InputFailure{Outcome: describeCycle(v.cycle), Position: s.state.Position + 1})
 	}
 	return nil, nil
+}
+
+// hasUnwantedRun reports whether target, which may be nil, has a run, and no want but for the repetition of that run.
+func hasUnwantedRun(target *model.Target) bool {
+	return target != nil && target.Run != nil && !slices.ContainsFunc(target.Wants, func(want *model.Want) bool { return want.PrecedingRunID != target.Run.ID })
 }
 
 // cancelUselessRun ends a run with an invalid input, or one whose partition stream an application has sealed.
@@ -429,7 +435,8 @@ func (s *wantScheduler) scheduleRun(name string, ready *candidate, worker *model
 	}
 	decision := s.newDecision(key)
 	batch := decision.Batch
-	batch.ScheduleRun(model.NewRunID(s.state.Realm, s.generateID()), run, ready.Head.Version)
+	runID := model.NewRunID(s.state.Realm, s.generateID())
+	batch.ScheduleRun(runID, run, ready.Head.Version)
 	if batch.HasOversizedEvent() {
 		s.failWants(name, "the description of %d inputs exceeds %d bytes; use shorter names, or aggregate them in two levels", len(run.Inputs), api.MaxEventBytes)
 		return
@@ -443,7 +450,7 @@ func (s *wantScheduler) scheduleRun(name string, ready *candidate, worker *model
 	s.requestOmittedInputs(batch, inputWants)
 	if ready.hasSubstituteInput {
 		// The replacement of that input precedes the run, so no later event would request the rebuild.
-		createRebuildWant(batch, s.generateID(), model.WantCreated{Partition: name, Source: model.SourceStale})
+		createRebuildWant(batch, s.generateID(), model.WantCreated{Partition: name, Source: model.SourceStale, PrecedingRunID: runID})
 	}
 	s.resumeFailedWant(batch, name, ready.hasStaleFailure, run.Tick)
 	if len(run.Inputs) > 0 {
