@@ -27,7 +27,9 @@ func TestDeclaredInputHasAnyValueButTheNameOfAnotherSite(t *testing.T) {
 func TestRunningPrefetchOutlastsTheRecordOfASuccessor(t *testing.T) {
 	store := New(Config{Realm: "site-01", Peers: testNetwork{&testRealm{t: t}, "node"}})
 	t.Cleanup(store.stop)
-	newInput := func(name, runID string) model.Input { return model.Input{Instance: api.Instance{Partition: name, RunID: runID}} }
+	newInput := func(name, runID string) model.Input {
+		return model.Input{Instance: api.Instance{Partition: name, RunID: runID}}
+	}
 	isCanceled := make(map[string]bool)
 	for _, name := range []string{"hq/model/kept", "hq/model/undeclared"} {
 		store.prefetcher.findState(newInput(name, "hq.1")).cancel = func() { isCanceled[name] = true }

@@ -162,7 +162,7 @@ func TestRunThatReadsAHeldInstanceEndsWithItsLastWant(t *testing.T) {
 }
 
 func TestPartitionThatReadsAHeldInstanceKeepsItsRebuildDelay(t *testing.T) {
-	runWithUplink(t, func(t *testing.T, fleet *uplinkFleet, _, site *testRealm) {
+	runWithUplink(t, func(_ *testing.T, fleet *uplinkFleet, _, site *testRealm) {
 		job := newSourceJob("estimate", api.JobSource{StreamPrefix: "sensor/"})
 		job.Inputs, job.RebuildDelay = []string{"@hq/model/1"}, api.Duration(time.Minute)
 		site.applyJobs(job)
