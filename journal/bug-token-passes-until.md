@@ -9,6 +9,9 @@
 **Fix.** The command finds the first omitted event, and puts the token's cursor before it. Commit times rise within an origin, so the points precede every omitted event.
 The first fix dropped the cursor. A tester showed that a rare filter then needed deleted events at a cut-off site.
 
-**Test.** `TestTokenOfAReplayWithUntilPassesNoLaterEvent`.
+A second tester showed that times do not rise in a filtered copy after an added export: 5 of 10 events were never printed. No point can then separate printed from omitted events,
+so the token becomes a bare cursor with the printed ranges, which the command skips. Refusing such a token would have stopped paging with a fixed bound, and rewinding alone would have repeated events.
 
-**Cost.** One more read. A priority replay with `--until` prints no token.
+**Tests.** `TestTokenOfAReplayWithUntilPassesNoLaterEvent`, `TestReplaysWithRisingUntilPrintEachEventOfALateExportOnce`.
+
+**Cost.** One more read, or three for a filtered copy. Only the command accepts a token with ranges. A priority replay with `--until` prints no token.

@@ -51,9 +51,11 @@ func newReplayCommand() *cobra.Command {
 					return group.printEvents(ctx, &printer, store, request, progress)
 				}
 				if !command.Flags().Changed("consumer") {
-					return printer.printResumableReplay(explainEmptyReplay(ctx, store, request), func(token api.Token) (api.Token, error) {
-						return rewindToUntil(ctx, store, request, token)
-					})
+					replay, err := newResumableReplay(store, request)
+					if err != nil {
+						return err
+					}
+					return printer.printResumableReplay(replay.readPages(ctx), func(token api.Token) (api.Token, error) { return replay.rewindToken(ctx, token) })
 				}
 				if err := checkOrigins(ctx, store, request, request.Filter.Origins); err != nil {
 					return err

@@ -13,6 +13,7 @@ import (
 	"github.com/kolvana/realmlog/internal/log/eventlog"
 	"github.com/kolvana/realmlog/internal/log/eventlog/eventlogtest"
 	"github.com/kolvana/realmlog/internal/log/transfer"
+	"github.com/kolvana/realmlog/internal/priority"
 	"github.com/kolvana/realmlog/internal/store/backup"
 	"github.com/kolvana/realmlog/internal/store/machine"
 	"github.com/kolvana/realmlog/internal/store/machine/machinetest"
@@ -199,4 +200,21 @@ func TestRecoveryKeepsTheIntactAppendsOfADamagedWAL(t *testing.T) {
 		}
 	}
 	require.Contains(t, ids, "last")
+}
+
+func TestRecoveryKeepsThePriorityMarksOfItsSurvivor(t *testing.T) {
+	t.Parallel()
+	realm, site := startNodes(t, 3, nil), machinetest.NewRealm(t, "site", 10)
+	mirrorOrigin(site, realm.nodes...)
+	site.AppendEvents("early", 5)
+	update := priority.Update{Mark: priority.Mark{Key: "site", Prefixes: priority.Prefixes{"site/"}, Head: priority.BatchID{1}, End: site.ReadMark(16)}}
+	require.NoError(t, realm.nodes[0].CommitPriorityUpdate(t.Context(), update))
+	realm.nodes[0].appendEvent("hq/orders", "last")
+	realm.waitUntilEqual()
+	realm.shutDownAll()
+	realm.keepOnlySurvivor()
+	_, err := realm.recoverRealm(api.RecoverRequest{}, findNoCopies)
+	require.NoError(t, err)
+	waitUntil(t, "the recovery is applied", func() bool { return realm.nodes[0].machine.View().Position() > 0 })
+	require.EqualValues(t, 16, realm.nodes[0].machine.View().FindPriorityEnd("site"))
 }

@@ -108,14 +108,14 @@ func (v *View) loadRealmCursors(found *source, request *api.ReadEventsRequest) (
 
 // loadRestoreRanges returns the ranges for the restores of the origin of found.
 //
-// A mirror accepts the cursors of its origin. It returns them only for events that arrived after
-// a restore of this realm: until then only a resolved fork can give a position to another event.
+// A mirror accepts the cursors of its origin. It returns them only for events that arrived after a restore
+// of this realm, or a demotion that has dropped its logs: until then only a resolved fork can give a position to another event.
 func (v *View) loadRestoreRanges(found *source, request *api.ReadEventsRequest) (_ cursorRanges, hasAmbiguousPositions bool, _ error) {
 	cache, err := v.loadReadCache()
 	if err != nil {
 		return nil, false, err
 	}
-	if found.name == v.machine.realm || !cache.isRestored() && request.After < minOffsetStep {
+	if found.name == v.machine.realm || !v.hasReplacedMirrors(cache) && request.After < minOffsetStep {
 		return cache.own, false, nil
 	}
 	limit, err := found.resolveLimit(request.Stale && request.After < minOffsetStep)
@@ -129,9 +129,9 @@ func (v *View) loadRestoreRanges(found *source, request *api.ReadEventsRequest) 
 	}
 	lineage, err := v.loadRecordedLineage(found, limit)
 	ranges := newCursorRanges(lineage[min(1, len(lineage)):])
-	if !cache.isRestored() {
+	if !v.hasReplacedMirrors(cache) {
 		ranges[0].last = unboundedIndex
-	} else if len(ranges) > 1 {
+	} else if len(ranges) > 1 && cache.isRestored() {
 		if count := cache.keptCounts[0].Of(firstMirrorIndex + mergelog.Source(v.state.findHistory(found.name))); count > 0 {
 			ranges[0].last = max(ranges[0].last, api.Cursor(found.base)+api.Cursor(count))
 		}

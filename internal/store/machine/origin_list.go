@@ -36,7 +36,7 @@ func (v *View) ListOrigins() (_ *replay.OriginList, err error) {
 		historyIndex := current.historyIndexes[index]
 		history := v.state.histories[historyIndex]
 		switch {
-		case history.Number == 0 && !cache.isRestored():
+		case history.Number == 0 && !v.hasReplacedMirrors(cache):
 			origins[index] = replay.OriginEnd{Realm: history.Realm, End: api.Cursor(history.Watermark.Position)}
 		case previous.hasEnd(index, history):
 			origins[index] = previous.list.Origins[index]

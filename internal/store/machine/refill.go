@@ -1,29 +1,76 @@
 package machine
 
 import (
+	"encoding/binary"
 	"strings"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/bincodec"
 )
 
-// No node can copy a deleted prefix, so after a fork below its floor a mirror starts again at position 1.
-// Until it has the shared events again, a read would lack events that it had before and that are not lost.
+// No node can copy a deleted prefix, so a mirror starts again at position 1 after a fork below its floor, and after a demotion
+// of a realm that has deleted events. Until it has the shared events again, a read would lack events that it had before and that are not lost.
+
+// droppedLog is a log that the nodes have served before a demotion. The new primary has it up to sharedEnd, or will receive that from its origin.
+type droppedLog struct {
+	realm     string
+	sharedEnd api.Position
+}
+
+func appendDroppedLog(buffer []byte, log droppedLog) []byte {
+	return binary.AppendUvarint(bincodec.AppendBytes(buffer, log.realm), uint64(log.sharedEnd))
+}
+
+func readDroppedLog(reader *bincodec.Reader) droppedLog {
+	return droppedLog{realm: readRealm(reader), sharedEnd: api.Position(reader.Uvarint())}
+}
+
+// listDroppedLogs returns the own log, which is that of realm, and the current mirrors.
+func (s *state) listDroppedLogs(realm string) []droppedLog {
+	own := droppedLog{realm: realm, sharedEnd: s.ownEnd}
+	if s.supersession != nil && len(s.supersession.Successor) > 0 {
+		successor := s.supersession.Successor
+		own.sharedEnd = min(own.sharedEnd, successor[len(successor)-1].Parent.Position)
+	}
+	logs := []droppedLog{own}
+	for _, mirrored := range s.histories {
+		if !mirrored.IsArchive() && mirrored.Fork == "" && mirrored.Watermark.Position > 0 {
+			logs = append(logs, droppedLog{realm: mirrored.Realm, sharedEnd: mirrored.Watermark.Position})
+		}
+	}
+	return logs
+}
+
+// hasReplacedMirrors reports whether a restore or a demotion has replaced the mirrors without a fork, so that a position may name another event now.
+func (v *View) hasReplacedMirrors(cache *readCache) bool {
+	return cache.isRestored() || len(v.state.role.droppedLogs) > 0
+}
 
 // CheckRefilled refuses a read of the streams with prefix while it would lack such events. The realm of prefix may be a pattern.
 func (v *View) CheckRefilled(prefix string) (err error) {
+	filter := api.Filter{StreamPrefix: prefix}
+	for _, dropped := range v.state.role.droppedLogs {
+		if origin, _ := v.Origin(dropped.realm); origin.Watermark.Position < dropped.sharedEnd && filter.SelectsRealm(dropped.realm) {
+			return newRefillError("a promotion", dropped.realm, origin.Watermark.Position, dropped.sharedEnd)
+		}
+	}
 	if realm, _, hasName := strings.Cut(prefix, "/"); hasName && api.ValidateRealm(realm) == nil {
 		if index := v.state.findHistory(realm); index >= 0 {
 			return v.checkMirrorRefilled(v.state.histories[index])
 		}
 		return nil
 	}
-	filter := api.Filter{StreamPrefix: prefix}
 	for _, mirrored := range v.state.histories {
 		if err == nil && mirrored.Number > 0 && filter.SelectsRealm(mirrored.Realm) {
 			err = v.checkMirrorRefilled(mirrored)
 		}
 	}
 	return err
+}
+
+func newRefillError(cause, realm string, position, sharedEnd api.Position) error {
+	return api.Errorf(api.CodeUnavailable, "after %s, the mirror of realm %q has received %d of its %d shared positions again; retry, or accept a prefix with a stale read",
+		cause, realm, position, sharedEnd)
 }
 
 func (v *View) checkMirrorRefilled(mirrored *History) error {
@@ -40,8 +87,7 @@ func (v *View) checkMirrorRefilled(mirrored *History) error {
 			return err
 		}
 		if sharedEnd := min(findSharedEnd(lineage, replaced.ForkLineage), replaced.Deleted.Floor.Position); mirrored.Watermark.Position < sharedEnd {
-			return api.Errorf(api.CodeUnavailable, "after a resolved fork, the mirror of realm %q has received %d of its %d shared positions again; retry, or accept a prefix with a stale read",
-				mirrored.Realm, mirrored.Watermark.Position, sharedEnd)
+			return newRefillError("a resolved fork", mirrored.Realm, mirrored.Watermark.Position, sharedEnd)
 		}
 	}
 	return nil

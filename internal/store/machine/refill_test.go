@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/store/machine"
 	"github.com/kolvana/realmlog/internal/store/machine/machinetest"
 )
@@ -31,4 +32,43 @@ func TestMirrorThatRestartsBelowItsFloorIsUnavailableUntilItHasTheSharedEvents(t
 	}
 	node.Mirror(restored, 101)
 	require.NoError(t, node.View().CheckRefilled(""))
+}
+
+// demoteAfterDeletion returns a standby without logs, and its primary. That lacks the last 10 of the standby's 2,011 earlier own events.
+func demoteAfterDeletion(t *testing.T, site *machinetest.Node) (standby, successor *machinetest.Node) {
+	disk := vfs.NewMemory()
+	hq := machinetest.Open(t, machine.Config{FS: disk, Realm: ownRealm})
+	hq.AppendEvents("kept", 2000)
+	successor = restoreBackup(t, hq, api.BackupRequest{Realm: ownRealm}, machine.NewPromotionID("first"), "")
+	hq.AppendEvents("lost", 10)
+	hq.Mirror(site, site.View().Position())
+	require.NoError(t, hq.RaiseFloor(1500))
+	hq.Commit(machine.EncodeSupersession(ownRealm, readLineage(t, successor)))
+	return demoteNode(t, hq, disk), successor
+}
+
+func TestDemotedRealmIsUnavailableUntilItHasItsDroppedEventsAgain(t *testing.T) {
+	site := machinetest.NewRealm(t, "site", 10)
+	standby, successor := demoteAfterDeletion(t, site)
+	standby.Mirror(successor, 2000)
+	for _, prefix := range []string{"", "hq/a", "site/a"} {
+		require.Equal(t, api.CodeUnavailable, api.CodeOf(standby.View().CheckRefilled(prefix)), prefix)
+	}
+	require.NoError(t, standby.View().CheckRefilled("other/a"))
+	standby.Mirror(successor, 2001)
+	require.NoError(t, standby.View().CheckRefilled("hq/a"))
+	standby.Mirror(site, site.View().Position())
+	require.NoError(t, standby.View().CheckRefilled(""))
+}
+
+func TestDemotedRealmRefusesTheCursorOfADroppedEventThatWasLost(t *testing.T) {
+	standby, successor := demoteAfterDeletion(t, machinetest.NewRealm(t, "site", 1))
+	successor.AppendEvents("new", 20)
+	standby.Mirror(successor, successor.View().Position())
+	_, err := standby.View().ReadEvents(api.ReadEventsRequest{Realm: ownRealm, After: 2005})
+	require.Equal(t, api.CodeFailedPrecondition, api.CodeOf(err))
+
+	events := standby.Replay(api.ReadEventsRequest{Realm: ownRealm, After: 2001})
+	require.Len(t, events, 21)
+	require.Equal(t, events[6:], standby.Replay(api.ReadEventsRequest{Realm: ownRealm, After: events[5].Cursor}))
 }

@@ -38,6 +38,8 @@ type roleState struct {
 	isDemoted, isRecoveredInPlace bool
 	// start is not zero until the first event of the new history is in the own log.
 	start historyStart
+	// droppedLogs is empty unless the latest role change has dropped all logs, from format.V4 on. It has its own field in a manifest.
+	droppedLogs []droppedLog
 }
 
 // historyStart describes the history that a role change starts.
@@ -219,6 +221,9 @@ func (s *state) buildRoleManifest(realm string, ownMark event.Mark, change *pend
 	}}
 	if s.hasDeletedEvents() && change.isDemotion {
 		next.state.role.clearedEpoch = next.state.role.epoch
+		if s.format >= format.V4 {
+			next.state.role.droppedLogs = s.listDroppedLogs(realm)
+		}
 		return next
 	}
 	if source, err := s.findWholeMirror(change.realm); err == nil {

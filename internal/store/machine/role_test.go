@@ -364,6 +364,7 @@ func changeRole(t *testing.T, node *machinetest.Node, disk vfs.FS, change machin
 	require.NoError(t, node.Close())
 	restarted := machinetest.Open(t, machine.Config{FS: disk, Realm: change.Realm, StandbyFor: ownRealm})
 	require.NoError(t, errors.Join(restarted.Restore(nil), restarted.CompleteRoleChange(t.Context(), entries)))
+	restarted.Entries = slices.Concat(node.Entries, entries)
 	return restarted
 }
 

@@ -1,12 +1,14 @@
 package machine
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/log/eventlog"
 	"github.com/kolvana/realmlog/internal/log/transfer"
+	"github.com/kolvana/realmlog/internal/priority"
 	"github.com/kolvana/realmlog/internal/store/mergelog"
 )
 
@@ -26,6 +28,8 @@ type Staging struct {
 	isInPlace    bool
 	// extendedAfter has, by History.LogName, the restore point's end of each mirror that AddExtension has extended.
 	extendedAfter map[string]api.Position
+	// survivingMarks is nil except in a recovery, whose nodes still have the batches of the priority events. No backup has those.
+	survivingMarks *priority.Marks
 }
 
 // CheckBackupRealm refuses the manifest of a backup of another realm.
@@ -258,7 +262,7 @@ func (s *Staging) buildManifest() (Manifest, error) {
 	}
 	manifest.state.ownEnd, manifest.state.commitTime, manifest.state.fullNodes = last.Position, last.Time, nil
 	manifest.state.supersession = nil
-	manifest.state.priorityMarks = manifest.state.priorityMarks.RemoveMarks() // No backup has their batches.
+	manifest.state.priorityMarks = cmp.Or(s.survivingMarks, manifest.state.priorityMarks.RemoveMarks())
 	return manifest, err
 }
 

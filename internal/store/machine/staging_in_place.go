@@ -30,11 +30,14 @@ func (m *Machine) StartStagingInPlace(manifest Manifest) (*Staging, error) {
 	})
 }
 
-// ContinueRole makes the new Raft group serve the same role as the one that has written previous.
+// ContinueRole makes the new Raft group serve the same role and priority events as the one that has written previous.
 func (s *Staging) ContinueRole(previous Manifest) {
 	role := previous.state.role
 	// The index follows that of ResetRoleIndex, and precedes every entry.
-	s.manifest.state.role = roleState{epoch: role.epoch, clearedEpoch: role.clearedEpoch, appliedIndex: 1, isDemoted: role.isDemoted, isRecoveredInPlace: s.isInPlace}
+	s.manifest.state.role = roleState{
+		epoch: role.epoch, clearedEpoch: role.clearedEpoch, droppedLogs: role.droppedLogs, appliedIndex: 1, isDemoted: role.isDemoted, isRecoveredInPlace: s.isInPlace,
+	}
+	s.survivingMarks = previous.state.priorityMarks
 }
 
 // ResetRoleIndex prepares directory for a new Raft group, in which the index of the last role change has no meaning.

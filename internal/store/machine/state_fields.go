@@ -33,6 +33,7 @@ const (
 	tagPriorityMarks
 	tagSupersession
 	tagRole
+	tagDroppedLogs
 )
 
 func (s *state) listFields() []bincodec.Field {
@@ -45,6 +46,7 @@ func (s *state) listFields() []bincodec.Field {
 		{Tag: tagPriorityMarks, Value: s.priorityMarks.Encode()},
 		{Tag: tagSupersession, Value: s.supersession.encode()},
 		{Tag: tagRole, Value: s.role.encode()},
+		bincodec.NewListField(tagDroppedLogs, s.role.droppedLogs, appendDroppedLog),
 	}
 }
 
@@ -52,6 +54,8 @@ func (s *state) readField(tag bincodec.FieldTag, field *bincodec.Reader) {
 	switch tag {
 	case tagRole:
 		s.role = readRoleState(field)
+	case tagDroppedLogs:
+		s.role.droppedLogs = bincodec.ReadList(field, readDroppedLog)
 	case tagDeleted:
 		s.deleted = checkpoint.ReadRoot(field)
 	case tagArchive:
