@@ -6,7 +6,7 @@
 
 **Cause.** Nothing removed the fence. Headquarters cannot know whether the standby has committed its promotion.
 
-**Fix.** `promote --cancel` at headquarters cancels a switch whose promotion it has not seen. If the standby was promoted after all, that fences it again, as after a partition. A timeout would create two headquarters without an operator.
+**Fix.** `promote --cancel` at headquarters cancels a switch whose promotion it has not seen. A timeout would create two headquarters without an operator.
 
 **The first fix was wrong.** It reused `--force`, whose meaning then depended on the node's role. An independent model tester confirmed a cancel after the demotion, which forced a promotion and lost about 100 appends.
 

@@ -98,7 +98,7 @@ func runPromotion(command *cobra.Command, request api.PromoteRequest) error {
 // cancelPlannedSwitch continues runPromotion at a headquarters that a planned switch has left fenced. The parameter result is that of the dry run.
 func cancelPlannedSwitch(command *cobra.Command, request api.PromoteRequest, result api.Promotion, promote func(context.Context, api.PromoteRequest) (api.Promotion, error)) (err error) {
 	verb := "would cancel"
-	description := fmt.Sprintf("the planned switch, and continue realm %s here at position %d; a standby that has been promoted after all fences it again", result.Realm, result.ParentPosition)
+	description := fmt.Sprintf("the planned switch, and continue realm %s here at position %d", result.Realm, result.ParentPosition)
 	if !request.DryRun {
 		verb = "canceled"
 		if err = requireConfirmation(command, "cancel "+description); err == nil {

@@ -372,11 +372,8 @@ func (s *subscriberState) markExamined(next *selection, grants map[string]api.Ne
 
 func (p *plan) addSelection(state *subscriberState, expected api.Version, next *selection, grants map[string]api.NewEvent) {
 	next.sendsGrantedOutput = next.Backfill != nil && state.current != nil && state.current.sendsGrantedOutput && state.current.Backfill != nil
-	for stream := range state.needs {
-		if kind, _ := p.own.splitBuildStream(stream); kind == model.KindOutput && grants[p.own.formatGrantStream(state.name, stream)].Type != "" {
-			next.sendsGrantedOutput = true
-		}
-	}
+	// Without grants, a running step may own state.needs.
+	next.sendsGrantedOutput = next.sendsGrantedOutput || len(grants) > 0 && p.grantsOutput(state, grants)
 	for _, stream := range slices.Sorted(maps.Keys(grants)) {
 		p.addRecord(stream, api.NoStream, grants[stream])
 	}
@@ -396,4 +393,14 @@ func (p *plan) needsRedactedRecords(streams *scope) bool {
 // isOutdated reports whether the last selection of the subscriber sends other streams or fields than the policy allows.
 func (p *plan) isOutdated(state *subscriberState) bool {
 	return !state.current.equals(&state.scope) || p.needsRedactedRecords(&state.scope) && !state.current.redactsRecords
+}
+
+// grantsOutput reports whether grants has one for an output stream in state.needs.
+func (p *plan) grantsOutput(state *subscriberState, grants map[string]api.NewEvent) bool {
+	for stream := range state.needs {
+		if kind, _ := p.own.splitBuildStream(stream); kind == model.KindOutput && grants[p.own.formatGrantStream(state.name, stream)].Type != "" {
+			return true
+		}
+	}
+	return false
 }

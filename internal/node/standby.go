@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/orchestrator"
 	"github.com/kolvana/realmlog/internal/server/service"
 )
 
@@ -33,6 +34,13 @@ func (b standbyBackend) ReadStream(ctx context.Context, request api.ReadStreamRe
 		return api.StreamPage{LastVersion: api.NoStream}, b.newRefusal()
 	}
 	return b.Backend.ReadStream(ctx, request)
+}
+
+func (b standbyBackend) ListStreams(ctx context.Context, request api.ListStreamsRequest) (api.StreamList, error) {
+	if strings.HasPrefix(request.Prefix, b.realm+"/"+api.ConsumerStreamPrefix) {
+		return api.StreamList{}, b.newRefusal()
+	}
+	return b.Backend.ListStreams(ctx, request)
 }
 
 // standbyBuilds refuses to change jobs, wants, runs, taints and backfills, and to report one of the primary as not found.
@@ -97,6 +105,31 @@ func (b standbyBuilds) GetOperation(context.Context, api.GetOperationRequest) (a
 	return api.Operation{}, b.newRefusal()
 }
 
+func (b standbyBuilds) ExplainWant(context.Context, api.GetRequest) (api.WantExplanation, error) {
+	return api.WantExplanation{}, b.newRefusal()
+}
+
+func (b standbyBuilds) ListOperations(context.Context, api.BuildListRequest) (api.OperationList, error) {
+	return api.OperationList{}, b.newRefusal()
+}
+
+func (b standbyBuilds) GetJob(ctx context.Context, request api.JobRequest) (api.JobInfo, error) {
+	return refuseNotFound(ctx, b, b.Builds.GetJob, request)
+}
+
+func (b standbyBuilds) GetRun(ctx context.Context, request api.GetRequest) (api.Run, error) {
+	return refuseNotFound(ctx, b, b.Builds.GetRun, request)
+}
+
+func (b standbyBuilds) GetRunLogs(ctx context.Context, request api.RunLogsRequest) (api.RunLogs, error) {
+	return refuseNotFound(ctx, b, b.Builds.GetRunLogs, request)
+}
+
+func (b standbyBuilds) ListPartitions(ctx context.Context, request api.BuildListRequest) (api.PartitionList, error) {
+	request.Realm = orchestrator.ResolvePartitionListRealm(request)
+	return listNamedRealm(ctx, b, b.Builds.ListPartitions, request)
+}
+
 func (b standbyBuilds) ListJobs(ctx context.Context, request api.BuildListRequest) (api.JobList, error) {
 	return listNamedRealm(ctx, b, b.Builds.ListJobs, request)
 }
@@ -123,4 +156,13 @@ func listNamedRealm[List any](ctx context.Context, b standbyBuilds, list func(co
 		return empty, b.newRefusal()
 	}
 	return list(ctx, request)
+}
+
+// refuseNotFound serves the items that the mirrors have. The primary may have any other one.
+func refuseNotFound[Request, Item any](ctx context.Context, b standbyBuilds, get func(context.Context, Request) (Item, error), request Request) (Item, error) {
+	item, err := get(ctx, request)
+	if api.CodeOf(err) == api.CodeNotFound {
+		err = b.newRefusal()
+	}
+	return item, err
 }

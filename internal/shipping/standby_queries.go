@@ -2,6 +2,7 @@ package shipping
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -14,11 +15,12 @@ import (
 	"github.com/kolvana/realmlog/internal/store/machine"
 )
 
-// From format.V4 on, a standby's call can be a query, which changes nothing. Its first byte is the kind, with which no realm name starts.
+// From format.V4 on, a standby's call can be a query, which does not fence the primary. Its first byte is the kind, with which no realm name starts.
 const (
 	queryHandover byte = iota
 	queryPriorityBatches
 	queryRetiredRealms
+	queryHandoverDecision
 	queryKindCount
 )
 
@@ -38,6 +40,9 @@ func (s *Shipper) answerQuery(ctx context.Context, request []byte) ([]byte, erro
 	case queryPriorityBatches:
 		batches, err := s.store.ReadPriorityBatches(ctx, string(request[1:]))
 		return bincodec.AppendList(nil, batches, bincodec.AppendBytes[[]byte]), err
+	case queryHandoverDecision:
+		finalPosition, _ := binary.Uvarint(request[1:]) // No realm is fenced at position 0.
+		return nil, s.store.CommitHandoverDecision(ctx, api.Position(finalPosition))
 	default:
 		err := s.awaitCommittedEvents(ctx)
 		return bincodec.AppendList(nil, s.store.View().ListRetiredRealms(), bincodec.AppendBytes[string]), err
@@ -76,6 +81,11 @@ func (s *Shipper) FetchPriorityBatches(ctx context.Context, key string) (batches
 		batches = bincodec.ReadList(reader, (*bincodec.Reader).Bytes)
 	})
 	return batches, err
+}
+
+// DecideHandover implements store.Primary.
+func (s *Shipper) DecideHandover(ctx context.Context, finalPosition api.Position) error {
+	return s.queryPrimary(ctx, binary.AppendUvarint([]byte{queryHandoverDecision}, uint64(finalPosition)), func(*bincodec.Reader) {})
 }
 
 // followRetirements lets the leader of a standby copy the retired realms of its primary, which are no events.

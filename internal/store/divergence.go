@@ -14,6 +14,7 @@ import (
 	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/consensus/core"
 	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/store/machine"
 )
 
@@ -35,13 +36,18 @@ type comparisonOutcome int
 
 const (
 	comparisonCompleted comparisonOutcome = iota
-	// comparisonDeclined means that the peer is not running, not confirmed, or cannot read the mark.
+	// comparisonDeclined means that the peer is not running, not comparable, or cannot read the mark.
 	comparisonDeclined
 	comparisonTimedOut
 )
 
 func isProbeTimeout(err error) bool {
 	return errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded)
+}
+
+// isComparable reports whether the logs of a peer are committed, and belong to the same role as those of this node.
+func (s *Store) isComparable(response probeResponse) bool {
+	return response.isConfirmed && (response.format < format.V4 || response.roleEpoch == s.machine.RoleEpoch())
 }
 
 // compareWithPeers compares log at position, or at the end of a peer's log if that is lower.
@@ -54,7 +60,7 @@ func (s *Store) compareWithPeers(ctx context.Context, log machine.Log, position 
 		}
 		response, err := s.probePeer(ctx, peer, probeRequest{logName: log.PeerName, position: position}, probeTimeout)
 		timedOutPeers[peer.Name] = isProbeTimeout(err)
-		if err != nil || !response.isConfirmed {
+		if err != nil || !s.isComparable(response) {
 			continue
 		}
 		if local, err := log.Events.MarkAt(response.mark.Position); err == nil && local == response.mark {
@@ -102,7 +108,7 @@ func (s *Store) compareWithPeer(ctx context.Context, peer api.Member, agreedPosi
 		if isProbeTimeout(err) {
 			return comparisonTimedOut, nil
 		}
-		if err != nil || !response.isConfirmed {
+		if err != nil || !s.isComparable(response) {
 			return comparisonDeclined, nil
 		}
 		if log.Events.Contains(response.mark) {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/store/machine"
 	"github.com/kolvana/realmlog/internal/transport"
 )
 
@@ -53,4 +54,30 @@ func TestComparisonAtBootOutlastsProbesThatTimeOut(t *testing.T) {
 		}
 		return err != nil
 	})
+}
+
+func TestNodeThatHasMissedARoleChangeComparesNoLogs(t *testing.T) {
+	t.Parallel()
+	servedRealm := testRealmName
+	realm := startNodes(t, 1, func(config *Config) {
+		config.Realm, config.Roles = servedRealm, Roles{Primary: testRealmName, Standby: "standby", Initial: testRealmName}
+	})
+	node := realm.nodes[0]
+	earlier := node.Store
+	command := earlier.machine.View().EncodeRoleChange(machine.RoleChange{Realm: "standby", IncarnationID: "demotion", IsDemotion: true})
+	waitUntil(t, "the role change ends the store", func() bool {
+		_ = earlier.commit(t.Context(), command)
+		return earlier.lifetime.Err() != nil
+	})
+	require.ErrorIs(t, node.shutDown(), ErrRoleChanged)
+	servedRealm = "standby"
+	node.start()
+
+	var response probeResponse
+	waitUntil(t, "the node is confirmed", func() bool {
+		response, _ = node.probePeer(t.Context(), realm.members[0], probeRequest{logName: machine.MergeLogName, position: 1}, probeTimeout)
+		return response.isConfirmed
+	})
+	require.True(t, node.isComparable(response))
+	require.False(t, earlier.isComparable(response))
 }

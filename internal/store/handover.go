@@ -210,6 +210,16 @@ func (s *Store) awaitHandover(ctx context.Context, primary Primary, change *mach
 	return nil
 }
 
+// decideHandover must succeed before change is committed. Before format version 4 there is no Handover, and no cancel.
+func decideHandover(ctx context.Context, primary Primary, change machine.RoleChange) error {
+	if change.Handover == nil {
+		return nil
+	}
+	ctx, cancel := cancelOnLinkLoss(ctx, primary)
+	defer cancel()
+	return completeSteps(ctx, func(ctx context.Context) error { return primary.DecideHandover(ctx, change.FinalPosition) })
+}
+
 // completeSteps repeats each of steps in turn until it succeeds. It fails once one has not succeeded within handoverTimeout.
 func completeSteps(ctx context.Context, steps ...func(context.Context) error) error {
 	for _, step := range steps {

@@ -37,6 +37,8 @@ type probeResponse struct {
 	isBootstrapping, isBootstrapped bool
 	// format is the highest version that both nodes support. The handshake tells it, not the message.
 	format format.Version
+	// roleEpoch is Machine.RoleEpoch. It is sent from format.V4 on, unless it is 0.
+	roleEpoch uint64
 }
 
 func (r probeRequest) encode() []byte {
@@ -49,14 +51,22 @@ func decodeProbeRequest(reader *bincodec.Reader) probeRequest {
 
 func (r probeResponse) encode() []byte {
 	buffer := bincodec.AppendBool(bincodec.AppendBool(event.AppendMark(nil, r.mark), r.isConfirmed), r.isStaged)
-	return bincodec.AppendBool(bincodec.AppendBool(buffer, r.isBootstrapping), r.isBootstrapped)
+	buffer = bincodec.AppendBool(bincodec.AppendBool(buffer, r.isBootstrapping), r.isBootstrapped)
+	if r.roleEpoch > 0 {
+		buffer = binary.AppendUvarint(buffer, r.roleEpoch)
+	}
+	return buffer
 }
 
 func decodeProbeResponse(reader *bincodec.Reader) probeResponse {
-	return probeResponse{
+	response := probeResponse{
 		mark: event.ReadMark(reader), isConfirmed: reader.Bool(), isStaged: reader.Bool(),
 		isBootstrapping: reader.Bool(), isBootstrapped: reader.Bool(),
 	}
+	if reader.Len() > 0 {
+		response.roleEpoch = reader.Uvarint()
+	}
+	return response
 }
 
 func frameProbeMessage(payload []byte) []byte {
@@ -84,6 +94,9 @@ func (s *Store) serveProbe(_ context.Context, conn *transport.Conn) {
 		return
 	}
 	if response, err := s.answerProbe(request); err == nil {
+		if conn.Format >= format.V4 {
+			response.roleEpoch = s.machine.RoleEpoch()
+		}
 		_, _ = conn.Write(frameProbeMessage(response.encode()))
 	}
 }

@@ -65,6 +65,8 @@ type Primary interface {
 	FetchHandover(ctx context.Context) (*machine.Handover, error)
 	// FetchPriorityBatches returns ReadPriorityBatches of the primary.
 	FetchPriorityBatches(ctx context.Context, key string) ([][]byte, error)
+	// DecideHandover calls CommitHandoverDecision of the primary. It needs format version 4.
+	DecideHandover(ctx context.Context, finalPosition api.Position) error
 }
 
 // Promote is api.Maintenance.Promote. After a successful commit the store ends with ErrRoleChanged.
@@ -112,6 +114,9 @@ func (s *Store) Promote(ctx context.Context, request api.PromoteRequest, primary
 		if planned.ParentPosition != change.FinalPosition {
 			return api.Promotion{}, newHandoverError(fmt.Errorf("realm %q is fenced at position %d, but its mirror ends at %d", roles.Primary, change.FinalPosition, planned.ParentPosition))
 		}
+		if err := decideHandover(ctx, primary, change); err != nil {
+			return api.Promotion{}, newHandoverError(err)
+		}
 	}
 	planned.ID, planned.IsLossless = change.IncarnationID, isPlanned
 	slog.Warn("promoting the standby", "incarnation", planned.ID, "parent_position", planned.ParentPosition, "is_lossless", planned.IsLossless)
@@ -151,7 +156,7 @@ func (s *Store) planPromotion(ctx context.Context, change *machine.RoleChange, i
 	return planned, err
 }
 
-// cancelHandover lets a fenced primary continue its history. A standby that has been promoted after all fences it again.
+// cancelHandover lets a fenced primary continue its history.
 func (s *Store) cancelHandover(ctx context.Context, isDryRun bool) (api.Promotion, error) {
 	if err := s.consensus.ReadBarrier(ctx); err != nil {
 		return api.Promotion{}, s.convertError(ctx, err)
@@ -159,6 +164,9 @@ func (s *Store) cancelHandover(ctx context.Context, isDryRun bool) (api.Promotio
 	view := s.machine.View()
 	if !view.IsHandoverPending() {
 		return api.Promotion{}, api.Errorf(api.CodeFailedPrecondition, "no incomplete planned switch has fenced this data centre, which serves realm %q; see `realmlog status`", s.config.Realm)
+	}
+	if err := view.CheckHandoverCancel(); err != nil {
+		return api.Promotion{}, err
 	}
 	resumed := api.Promotion{Realm: s.config.Realm, ParentPosition: view.Position(), ParentTime: view.CommitTime(), IsLossless: true, IsComplete: !isDryRun}
 	resumed.Logs = []api.RestoredLog{{Name: s.config.Realm, Position: view.Position(), Source: "realm " + s.config.Realm}}

@@ -2,12 +2,16 @@ package store
 
 import (
 	"context"
+	"errors"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/store/machine"
+	"github.com/kolvana/realmlog/internal/store/machine/machinetest"
 )
 
 func TestNodeWithoutAMajorityOffersNoCancel(t *testing.T) {
@@ -27,5 +31,21 @@ func TestNodeWithoutAMajorityOffersNoCancel(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 		defer cancel()
 		return planCancel(ctx) != nil
+	})
+}
+
+func TestCancelAndDecisionOfAPlannedSwitchExcludeEachOther(t *testing.T) {
+	primary := machinetest.NewRealm(t, testRealmName, 1)
+	fence, cancel, decision := machine.EncodeSupersession(testRealmName, nil), machine.EncodeHandoverCancel(), machine.EncodeHandoverDecision(primary.View().Position())
+	require.ErrorContains(t, primary.Commit(fence, cancel, decision)[2].Err, "has been canceled")
+	require.NoError(t, primary.Commit(fence, decision, fence)[1].Err)
+	require.ErrorContains(t, primary.Commit(cancel)[0].Err, "the standby may already serve")
+}
+
+func TestStandbyIsNotPromotedWithoutTheDecisionOfItsPrimary(t *testing.T) {
+	primary := &scriptedPrimary{decisionErr: errors.New("the switch has been canceled")}
+	synctest.Test(t, func(t *testing.T) {
+		require.ErrorIs(t, decideHandover(t.Context(), primary, machine.RoleChange{Handover: &machine.Handover{}}), primary.decisionErr)
+		require.NoError(t, decideHandover(t.Context(), primary, machine.RoleChange{}), "format version 3 has no cancel")
 	})
 }

@@ -27,7 +27,8 @@ type scriptedPrimary struct {
 	fetchOutputs func(ctx context.Context, callIndex int) (int, error)
 	fetchCount   int
 	// handover is nil for a primary before format version 4.
-	handover *machine.Handover
+	handover    *machine.Handover
+	decisionErr error
 }
 
 func (p *scriptedPrimary) IsPrimaryLinked() bool { return !p.isUnlinked.Load() }
@@ -51,6 +52,8 @@ func (p *scriptedPrimary) RequestHandover(context.Context) (api.Position, error)
 func (p *scriptedPrimary) FetchHandover(context.Context) (*machine.Handover, error) {
 	return p.handover, nil
 }
+
+func (p *scriptedPrimary) DecideHandover(context.Context, api.Position) error { return p.decisionErr }
 
 func runHandover(t *testing.T, primary *scriptedPrimary) (finalPosition api.Position, err error) {
 	change := machine.RoleChange{Realm: "hq"}

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 
+	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/store/machine"
 )
 
@@ -15,6 +16,11 @@ func (s *Store) CommitPromotion(ctx context.Context, origin string, promotion ma
 // CommitSupersession fences the realm, and returns once this node has applied that. The parameter successor is as in machine.Supersession.
 func (s *Store) CommitSupersession(ctx context.Context, successor Lineage) error {
 	return s.commit(ctx, machine.EncodeSupersession(s.config.Realm, successor))
+}
+
+// CommitHandoverDecision permits the standby to commit the planned switch that has fenced this realm at finalPosition, unless it was canceled.
+func (s *Store) CommitHandoverDecision(ctx context.Context, finalPosition api.Position) error {
+	return s.commit(ctx, machine.EncodeHandoverDecision(finalPosition))
 }
 
 // IsSuperseded reports whether this node has applied a machine.Supersession.

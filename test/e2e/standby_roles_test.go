@@ -42,7 +42,9 @@ func TestOldHeadquartersRefusesTheClientsThatStayAtItsAddress(t *testing.T) {
 	} {
 		require.Contains(t, string(local.callHTTP(http.StatusServiceUnavailable, http.MethodPost, "hq-1", path, "application/json", []byte(body))), "is the standby", path)
 	}
-	require.Contains(t, string(local.callHTTP(http.StatusServiceUnavailable, http.MethodGet, "hq-1", "/v1/jobs", "", nil)), "is the standby")
+	for _, path := range []string{"jobs", "jobs/item", "partitions", "groups", "operations", "wants/first/why"} {
+		require.Contains(t, string(local.callHTTP(http.StatusServiceUnavailable, http.MethodGet, "hq-1", "/v1/"+path, "", nil)), "is the standby", path)
+	}
 	harness.WaitUntil(t, func(ctx context.Context) error {
 		_, err := local.NewNodeClient("hq-1").FenceMirror(ctx, api.FenceRequest{Realm: "site-01", DryRun: true})
 		if api.CodeOf(err) != api.CodeFailedPrecondition {

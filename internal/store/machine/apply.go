@@ -275,6 +275,8 @@ func (b *batch) evaluateCommand(command []byte, result *outcome) error {
 		b.applySupersession(reader.Text(), ReadLineage(reader))
 	case commandHandoverCancel:
 		result.refusal = b.applyHandoverCancel()
+	case commandHandoverDecision:
+		result.refusal = b.applyHandoverDecision(api.Position(reader.Uvarint()))
 	case commandRoleChange, commandHandover:
 		result.refusal = b.evaluateRoleChange(command[0], reader)
 	case commandMirrorSkip:

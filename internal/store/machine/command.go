@@ -40,6 +40,7 @@ const (
 	commandRoleChange
 	commandHandover
 	commandHandoverCancel
+	commandHandoverDecision
 )
 
 func isAppendCommand(command []byte) bool {

@@ -87,7 +87,7 @@ func (s sharedPrefix) newLostError(subject string, last api.Position) *api.Error
 	return newLostError(cause, api.LostRange{Realm: s.realm, First: s.end + 1, Last: last, Archive: s.archive})
 }
 
-// newUndecidedError answers a stale read with an unknown history, which another node may have from a resolved fork.
+// newUndecidedError answers a stale read with an unknown history, which another node may have from a resolved fork or a promotion.
 func (s sharedPrefix) newUndecidedError() error {
 	return api.Errorf(api.CodeUnavailable, "this node does not have history %s of realm %q yet; a linearizable read tells whether it is lost", s.history, s.realm)
 }
@@ -124,7 +124,7 @@ func (v *View) checkPosition(found *source, id api.HistoryID, position api.Posit
 			return err
 		}
 	}
-	if isStale && shared.canGrow && !shared.isKnown {
+	if isStale && !shared.isKnown && (shared.canGrow || v.canBePromoted(found.name)) {
 		return shared.newUndecidedError()
 	}
 	return shared.newLostError(fmt.Sprintf("position %d", position), position)
@@ -163,9 +163,9 @@ func (v *View) checkVersion(found *source, id api.HistoryID, stream string, vers
 		if err != nil || !isLost {
 			return err
 		}
-		if isStale && !shared.isKnown {
-			return shared.newUndecidedError()
-		}
+	}
+	if isStale && !shared.isKnown && (shared.canGrow || v.canBePromoted(found.name)) {
+		return shared.newUndecidedError()
 	}
 	refusal := shared.newLostError(fmt.Sprintf("version %d of stream %q", version, stream), 0)
 	refusal.Stream = stream

@@ -47,6 +47,8 @@ type mergeInput struct {
 	// matches have been read and are not yet in the page.
 	matches     []api.Event
 	chunkEvents int
+	// chunkFirst is scan.first before the last chunk of a backward replay, which raises it if that ends the scan.
+	chunkFirst api.Position
 	// span and cursor locate matches[0], or else the next position of the scan.
 	// After readRemoteChunks they can precede both, so takeSpan may take nothing.
 	span   mergelog.Span
@@ -245,7 +247,7 @@ func (m *merger) discardMatches(input *mergeInput) {
 	switch {
 	case len(input.matches) == 0:
 	case m.request.Backward:
-		input.last = input.matches[0].Position
+		input.first, input.last = input.chunkFirst, input.matches[0].Position
 	default:
 		input.first = input.matches[0].Position
 	}
@@ -279,7 +281,7 @@ func (m *merger) readChunk(input *mergeInput) (err error) {
 		return nil
 	}
 	maxEvents, maxBytes := m.computeChunkLimits(input)
-	input.chunkEvents = maxEvents
+	input.chunkEvents, input.chunkFirst = maxEvents, input.first
 	input.matches, err = input.read(maxEvents, maxBytes)
 	m.bufferedBytes.Add(countEventBytes(input.matches))
 	return err

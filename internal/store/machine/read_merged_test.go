@@ -46,9 +46,17 @@ func TestMergedPageFetchesAFewPagesWhateverTheCountOfOrigins(t *testing.T) {
 }
 
 func TestMergedPagesOmitNoEventOfADiscardedChunk(t *testing.T) {
-	const eventCount, eventBytes = 3, 1000
+	// A chunk with the only match of its origin also ends the scan.
+	for _, eventCount := range []int{1, 3} {
+		requireEqualPagedReplays(t, eventCount)
+	}
+}
+
+func requireEqualPagedReplays(t *testing.T, eventCount int) {
+	const eventBytes = 1000
 	r := newSpreadRealm(t)
 	r.advanceSitesWithPayloads(eventCount, eventBytes)
+	r.advanceSites(1)
 	for _, request := range []api.ReadEventsRequest{{}, {Backward: true}, {Filter: api.Filter{Types: []string{"Frame"}}}, {Filter: api.Filter{Types: []string{"Frame"}}, Backward: true}} {
 		expected := r.nodes["a"].Replay(request)
 		require.Len(t, slices.DeleteFunc(slices.Clone(expected), func(event api.Event) bool { return event.Type != "Frame" }), eventCount*spreadSiteCount)

@@ -33,6 +33,9 @@ func (m *Machine) selectManifest(manifest Manifest) (_ Manifest, isReplaced bool
 	return manifest, false, nil
 }
 
+// RoleEpoch counts the role changes that precede the logs of m. Each of them has started another merge log.
+func (m *Machine) RoleEpoch() uint64 { return m.readEnteredRole().epoch }
+
 func (m *Machine) readEnteredRole() roleState {
 	if m.entered == nil {
 		return roleState{}
@@ -187,6 +190,11 @@ func (v *View) ListAncestors() (api.Ancestors, error) {
 	}
 	cache.ancestors.Store(&ancestors)
 	return ancestors, nil
+}
+
+// canBePromoted reports whether realm is the own one, and a promotion that this node has not applied may have given it a later history.
+func (v *View) canBePromoted(realm string) bool {
+	return realm == v.machine.realm && realm == v.machine.config.StandbyFor
 }
 
 func (m *Machine) isStandby() bool {

@@ -477,3 +477,18 @@ func TestNodeLeavesAnIncompleteRoleChangeForASnapshotOfALaterRole(t *testing.T) 
 	require.NoError(t, node.installSnapshot(last))
 	script.requireFinalState(node)
 }
+
+func TestStaleReadOfANodeThatMayHaveMissedAPromotionReportsNoLoss(t *testing.T) {
+	lagging := machinetest.Open(t, machine.Config{Realm: ownRealm, StandbyFor: ownRealm})
+	lagging.Commit(encodeTestAppend("hq/orders", "kept"))
+	promoted := restoreBackup(t, lagging, api.BackupRequest{}, machine.NewPromotionID("first"), "")
+	promoted.Commit(encodeTestAppend("hq/orders", "new"))
+	page, err := promoted.View().ReadEvents(api.ReadEventsRequest{Realm: ownRealm})
+	require.NoError(t, err)
+	for isStale, expected := range map[bool]api.Code{true: api.CodeUnavailable, false: api.CodeFailedPrecondition} {
+		_, tokenErr := lagging.View().ReadEvents(api.ReadEventsRequest{Realm: ownRealm, Token: page.Token, Stale: isStale})
+		_, cursorErr := lagging.View().ReadEvents(api.ReadEventsRequest{Realm: ownRealm, After: page.Cursor, Stale: isStale})
+		_, versionErr := lagging.View().ReadStream(api.ReadStreamRequest{Stream: "hq/orders", From: new(api.Version(2)), History: page.History, Stale: isStale})
+		require.Equal(t, []api.Code{expected, expected, expected}, []api.Code{api.CodeOf(tokenErr), api.CodeOf(cursorErr), api.CodeOf(versionErr)})
+	}
+}

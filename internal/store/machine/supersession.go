@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"encoding/binary"
 	"slices"
 	"strconv"
 	"strings"
@@ -103,6 +104,8 @@ func (b *batch) applyPromotion(origin string, generation uint64, promotion Promo
 type Supersession struct {
 	// Successor is the lineage of the other data centre. It is empty from the handover of a planned switch until the promotion is known.
 	Successor Lineage
+	// IsDecided permits the standby to commit a planned switch. A cancel excludes that, and the reverse, so only one data centre continues the history.
+	IsDecided bool
 }
 
 // Supersession returns the fence of the realm, if it has one.
@@ -141,7 +144,7 @@ func EncodeSupersession(realm string, successor Lineage) []byte {
 
 // applySupersession ignores a command that was proposed while the nodes served another realm.
 func (b *batch) applySupersession(realm string, successor Lineage) {
-	if known := b.state.supersession; realm == b.realm && (known == nil || len(known.Successor) == 0) {
+	if known := b.state.supersession; realm == b.realm && (known == nil || len(known.Successor) == 0 && len(successor) > 0) {
 		b.state.supersession = &Supersession{Successor: successor}
 	}
 }
@@ -151,14 +154,42 @@ func (v *View) IsHandoverPending() bool {
 	return v.state.supersession != nil && len(v.state.supersession.Successor) == 0
 }
 
-// EncodeHandoverCancel returns the command that removes the fence if IsHandoverPending. It needs format.V4.
+// EncodeHandoverCancel returns the command that removes the fence if CheckHandoverCancel succeeds. It needs format.V4.
 func EncodeHandoverCancel() []byte { return []byte{commandHandoverCancel} }
 
-func (b *batch) applyHandoverCancel() error {
-	if known := b.state.supersession; known != nil && len(known.Successor) > 0 {
-		return api.Errorf(api.CodeFailedPrecondition, "the other data centre serves realm %q, so this one stays fenced", b.realm)
+// CheckHandoverCancel returns an error if the other data centre may have been promoted.
+func (v *View) CheckHandoverCancel() error { return v.state.checkHandoverCancel(v.machine.realm) }
+
+func (s *state) checkHandoverCancel(realm string) error {
+	switch known := s.supersession; {
+	case known != nil && len(known.Successor) > 0:
+		return api.Errorf(api.CodeFailedPrecondition, "the other data centre serves realm %q, so this one stays fenced", realm)
+	case known != nil && known.IsDecided:
+		return api.Errorf(api.CodeFailedPrecondition, "the standby may already serve realm %q, so this data centre stays fenced; repeat `realmlog promote` there, "+
+			"or if its disks are lost, back up this data centre and restore it", realm)
 	}
-	b.state.supersession = nil
+	return nil
+}
+
+func (b *batch) applyHandoverCancel() error {
+	err := b.state.checkHandoverCancel(b.realm)
+	if err == nil {
+		b.state.supersession = nil
+	}
+	return err
+}
+
+// EncodeHandoverDecision returns the command that sets Supersession.IsDecided if the realm is fenced at finalPosition. It needs format.V4.
+func EncodeHandoverDecision(finalPosition api.Position) []byte {
+	return binary.AppendUvarint([]byte{commandHandoverDecision}, uint64(finalPosition))
+}
+
+func (b *batch) applyHandoverDecision(finalPosition api.Position) error {
+	known := b.state.supersession
+	if known == nil || len(known.Successor) > 0 || b.state.ownEnd != finalPosition {
+		return api.Errorf(api.CodeFailedPrecondition, "the planned switch of realm %q at position %d has been canceled", b.realm, finalPosition)
+	}
+	b.state.supersession = &Supersession{IsDecided: true}
 	return nil
 }
 
@@ -177,10 +208,10 @@ func (s *Supersession) encode() []byte {
 	if s == nil {
 		return nil
 	}
-	return s.Successor.Append(bincodec.AppendBool(nil, true))
+	isUndecided := !s.IsDecided
+	return s.Successor.Append(bincodec.AppendBool(nil, isUndecided))
 }
 
 func readSupersession(reader *bincodec.Reader) *Supersession {
-	reader.Bool()
-	return &Supersession{Successor: ReadLineage(reader)}
+	return &Supersession{IsDecided: !reader.Bool(), Successor: ReadLineage(reader)}
 }

@@ -1,0 +1,11 @@
+# A stale read at a node that had missed a promotion reported a loss
+
+**Found by** an independent model tester (core).
+
+**Symptom.** A current token or version got the final `failed_precondition`, with a loss from position 1.
+
+**Cause.** Only a mirror was assumed to gain histories while its Raft group runs. A promotion adds one to the own log.
+
+**Fix.** In a realm with a standby, a stale read with an unknown history or cursor is `unavailable`.
+
+**Test.** `TestStaleReadOfANodeThatMayHaveMissedAPromotionReportsNoLoss`.
