@@ -107,6 +107,7 @@ func (n *testNode) newConfig() (Config, *transport.Endpoint) {
 	if n.realm.configure != nil {
 		n.realm.configure(&config)
 	}
+	endpoint.Local.Realm = config.Realm
 	return config, endpoint
 }
 
