@@ -7,5 +7,6 @@
 **Cause.** Only a mirror was assumed to gain histories while its Raft group runs. A promotion adds one to the own log.
 
 **Fix.** In a realm with a standby, a stale read with an unknown history or cursor is `unavailable`.
+The tester also saw that answer once in a linearizable read, at a data centre that had just been demoted. So any read is `unavailable` for the history of a known promotion that the mirror lacks.
 
-**Test.** `TestStaleReadOfANodeThatMayHaveMissedAPromotionReportsNoLoss`.
+**Tests.** `TestStaleReadOfANodeThatMayHaveMissedAPromotionReportsNoLoss`, `TestDemotedRealmReportsNoLossInTheHistoryOfItsSuccessor`.

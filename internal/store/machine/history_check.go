@@ -87,9 +87,18 @@ func (s sharedPrefix) newLostError(subject string, last api.Position) *api.Error
 	return newLostError(cause, api.LostRange{Realm: s.realm, First: s.end + 1, Last: last, Archive: s.archive})
 }
 
-// newUndecidedError answers a stale read with an unknown history, which another node may have from a resolved fork or a promotion.
-func (s sharedPrefix) newUndecidedError() error {
-	return api.Errorf(api.CodeUnavailable, "this node does not have history %s of realm %q yet; a linearizable read tells whether it is lost", s.history, s.realm)
+// checkDecided returns an error if the history of shared is unknown in the log name, but may be a later one.
+// That holds for a promotion that a mirror has yet to receive. In a stale read, another node may also have it from a resolved fork.
+func (v *View) checkDecided(shared sharedPrefix, name string, isStale bool) error {
+	origin, _ := v.Origin(name)
+	switch {
+	case shared.isKnown:
+	case origin.Promotion.Lineage.Contains(shared.history) && !shared.isAbsentAtOrigin:
+		return api.Errorf(api.CodeUnavailable, "the mirror of realm %q has yet to receive history %s of its promotion; repeat the request", shared.realm, shared.history)
+	case isStale && (shared.canGrow || v.canBePromoted(name)):
+		return api.Errorf(api.CodeUnavailable, "this node does not have history %s of realm %q yet; a linearizable read tells whether it is lost", shared.history, shared.realm)
+	}
+	return nil
 }
 
 func newLostError(cause string, lost api.LostRange) *api.Error {
@@ -124,8 +133,8 @@ func (v *View) checkPosition(found *source, id api.HistoryID, position api.Posit
 			return err
 		}
 	}
-	if isStale && !shared.isKnown && (shared.canGrow || v.canBePromoted(found.name)) {
-		return shared.newUndecidedError()
+	if err := v.checkDecided(shared, found.name, isStale); err != nil {
+		return err
 	}
 	return shared.newLostError(fmt.Sprintf("position %d", position), position)
 }
@@ -164,8 +173,8 @@ func (v *View) checkVersion(found *source, id api.HistoryID, stream string, vers
 			return err
 		}
 	}
-	if isStale && !shared.isKnown && (shared.canGrow || v.canBePromoted(found.name)) {
-		return shared.newUndecidedError()
+	if err := v.checkDecided(shared, found.name, isStale); err != nil {
+		return err
 	}
 	refusal := shared.newLostError(fmt.Sprintf("version %d of stream %q", version, stream), 0)
 	refusal.Stream = stream

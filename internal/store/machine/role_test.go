@@ -492,3 +492,20 @@ func TestStaleReadOfANodeThatMayHaveMissedAPromotionReportsNoLoss(t *testing.T) 
 		require.Equal(t, []api.Code{expected, expected, expected}, []api.Code{api.CodeOf(tokenErr), api.CodeOf(cursorErr), api.CodeOf(versionErr)})
 	}
 }
+
+func TestDemotedRealmReportsNoLossInTheHistoryOfItsSuccessor(t *testing.T) {
+	disk := vfs.NewMemory()
+	hq := machinetest.Open(t, machine.Config{FS: disk, Realm: ownRealm})
+	hq.Commit(encodeTestAppend("hq/orders", "kept"))
+	successor := restoreBackup(t, hq, api.BackupRequest{Realm: ownRealm}, machine.NewPromotionID("first"), "")
+	hq.AppendEvents("lost", 5)
+	hq.Commit(machine.EncodeSupersession(ownRealm, readLineage(t, successor)))
+	page, err := successor.View().ReadEvents(api.ReadEventsRequest{Realm: ownRealm})
+	require.NoError(t, err)
+
+	standby := demoteNode(t, hq, disk).View()
+	_, err = standby.ReadStream(api.ReadStreamRequest{Stream: "hq/orders", From: new(api.Version(1)), History: page.History})
+	require.Equal(t, api.CodeUnavailable, api.CodeOf(err), err)
+	_, err = standby.ReadEvents(api.ReadEventsRequest{Realm: ownRealm, Token: page.Token})
+	require.Equal(t, api.CodeUnavailable, api.CodeOf(err), err)
+}
