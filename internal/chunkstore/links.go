@@ -11,9 +11,20 @@ import (
 	"github.com/kolvana/realmlog/internal/orchestrator/partition"
 )
 
-// findLinkMember returns the node that carries the link to the owner of instance.
+// selectSource returns the realm from which the chunks of instance are fetched: a relay if its owner has no link, and otherwise that.
+func (s *Store) selectSource(instance api.Instance) string {
+	owner := partition.Realm(instance.Partition)
+	if _, isLinked := s.config.Links.FindLinkNode(owner); !isLinked {
+		if relay, found := s.config.Links.FindRelay(owner); found {
+			return relay
+		}
+	}
+	return owner
+}
+
+// findLinkMember returns the node that carries the link to the result of selectSource.
 func (s *Store) findLinkMember(instance api.Instance) (api.Member, bool) {
-	if node, found := s.config.Links.FindLinkNode(partition.Realm(instance.Partition)); found {
+	if node, found := s.config.Links.FindLinkNode(s.selectSource(instance)); found {
 		for _, member := range s.config.ListMembers() {
 			if member.Name == node {
 				return member, true
@@ -27,26 +38,43 @@ func (s *Store) findLinkMember(instance api.Instance) (api.Member, bool) {
 func (s *Store) fetchFromOwner(ctx context.Context, instance api.Instance, path []string) ([]byte, error) {
 	return runLimited(ctx, s.fetches, func() ([]byte, error) {
 		member, found := s.findLinkMember(instance)
-		if owner := partition.Realm(instance.Partition); !found && s.config.Links.IsRelayed(owner) {
-			return nil, api.Errorf(api.CodeFailedPrecondition, "the output of %s is stored as chunks, which need a direct link to realm %q", instance.Partition, owner)
-		} else if !found {
-			return nil, api.Errorf(api.CodeOwnerUnreachable, "realm %q lacks a part of the output of %s, and has no link to realm %q now", s.config.Realm, instance.Partition, owner)
+		if !found {
+			return nil, s.describeMissingLink(instance)
 		}
 		response, err := s.callMember(member, newRequest(pb.Operation_OPERATION_FETCH, instance, path...))
 		return response.GetData(), err
 	})
 }
 
+func (s *Store) describeMissingLink(instance api.Instance) error {
+	return api.Errorf(api.CodeOwnerUnreachable, "realm %q lacks a part of the output of %s, and has no link to realm %q now", s.config.Realm, instance.Partition, partition.Realm(instance.Partition))
+}
+
+// loadForLink returns the last chunk of path for another realm. A relay fetches it only over a link to the owner, so no request can loop.
+func (s *Store) loadForLink(ctx context.Context, instance api.Instance, path []string) ([]byte, error) {
+	data, err := s.loadFromRealm(ctx, instance, path[len(path)-1])
+	if err == nil || s.isLocal(instance) {
+		return data, err
+	}
+	owner := partition.Realm(instance.Partition)
+	if _, isLinked := s.config.Links.FindLinkNode(owner); isLinked {
+		return s.fetchFromOwner(ctx, instance, path)
+	} else if s.config.Links.IsRelayed(owner) {
+		return nil, api.Errorf(api.CodeFailedPrecondition, "the output of %s is stored as chunks, which cross only a relay with a direct link to realm %q", instance.Partition, owner)
+	}
+	return nil, s.describeMissingLink(instance)
+}
+
 // fetchOverLink runs on the node that carries the link. It outlasts its caller, so that no received chunk is discarded.
 func (s *Store) fetchOverLink(instance api.Instance, path []string) ([]byte, error) {
-	owner, hash := partition.Realm(instance.Partition), path[len(path)-1]
+	source, hash := s.selectSource(instance), path[len(path)-1]
 	data, err, _ := s.fetchGroup.Do(s.disk.resolveInstance(instance, hash), func() (any, error) {
-		request, prefix := newRequest(pb.Operation_OPERATION_UNSPECIFIED, instance, path...), s.partialChunks.takePrefix(owner, hash)
+		request, prefix := newRequest(pb.Operation_OPERATION_UNSPECIFIED, instance, path...), s.partialChunks.takePrefix(source, hash)
 		request.Offset = uint32(len(prefix))
 		response, err := exchangeMessages(request, func(message []byte) ([]byte, error) {
-			response, err := s.config.Links.FetchChunk(s.lifetime, owner, message)
+			response, err := s.config.Links.FetchChunk(s.lifetime, source, message)
 			if err != nil {
-				s.partialChunks.storePrefix(owner, hash, extendPrefix(prefix, response))
+				s.partialChunks.storePrefix(source, hash, extendPrefix(prefix, response))
 				return nil, api.AsError(err, api.CodeOwnerUnreachable)
 			}
 			return response, nil
@@ -55,7 +83,7 @@ func (s *Store) fetchOverLink(instance api.Instance, path []string) ([]byte, err
 			response.Data = append(prefix, response.Remainder...)
 		}
 		if err == nil && (len(response.Data) > api.MaxChunkBytes || chunktree.Hash(response.Data) != hash) {
-			err = api.Errorf(api.CodeInternal, "realm %q has sent chunk %s with another SHA-256 or above %d bytes", owner, hash, api.MaxChunkBytes)
+			err = api.Errorf(api.CodeInternal, "realm %q has sent chunk %s with another SHA-256 or above %d bytes", source, hash, api.MaxChunkBytes)
 		}
 		if err == nil {
 			_, err = s.storeCopies(s.lifetime, instance, response.Data)
@@ -81,7 +109,7 @@ func (s *Store) ServeLink(ctx context.Context, remote string, message []byte) []
 			if index == 0 && hash != root || index > 0 && !slices.Contains(chunktree.ListChildren(data), hash) {
 				return nil, api.Errorf(api.CodePermissionDenied, "chunk %s is not a part of that output of %s", hash, instance.Partition)
 			}
-			if data, err = s.loadFromRealm(ctx, instance, hash); err != nil {
+			if data, err = s.loadForLink(ctx, instance, request.Hashes[:index+1]); err != nil {
 				return nil, s.explainReplacement(ctx, instance, err)
 			}
 		}
@@ -106,11 +134,7 @@ func (s *Store) explainReplacement(ctx context.Context, instance api.Instance, f
 
 // findExportedRoot returns "" for an instance without chunks.
 func (s *Store) findExportedRoot(ctx context.Context, remote string, instance api.Instance) (string, error) {
-	isExported := s.isLocal(instance)
-	var err error
-	if isExported {
-		isExported, err = s.config.Links.MayReadPartition(remote, instance.Partition)
-	}
+	isExported, err := s.config.Links.MayReadPartition(remote, instance.Partition)
 	if err != nil {
 		return "", err
 	}

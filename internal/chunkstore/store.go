@@ -39,7 +39,9 @@ type Links interface {
 	FetchChunk(ctx context.Context, realm string, request []byte) ([]byte, error)
 	// IsRelayed reports whether realm is mirrored through a third one.
 	IsRelayed(realm string) bool
-	// MayReadPartition reports whether the linked realm receives the records of a local partition.
+	// FindRelay returns a linked realm through which origin is mirrored.
+	FindRelay(origin string) (relay string, found bool)
+	// MayReadPartition reports whether the linked realm receives the records of a partition from this one, also as a relay.
 	MayReadPartition(realm, partition string) (bool, error)
 }
 

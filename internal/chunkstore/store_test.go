@@ -52,6 +52,8 @@ func (n testNetwork) Dial(_ context.Context, _ string, expected transport.Identi
 
 func (*testRealm) FindLinkNode(string) (string, bool) { return "", false }
 
+func (*testRealm) FindRelay(string) (string, bool) { return "", false }
+
 func (*testRealm) MayReadPartition(string, string) (bool, error) { return true, nil }
 
 func newTestRealm(t *testing.T, nodeCount int) *testRealm {

@@ -19,6 +19,16 @@ func (s *Shipper) IsRelayed(realm string) bool {
 	return s.policy.IsRelayed(realm) && s.policy.FindUplink(realm) == nil
 }
 
+// FindRelay returns the realm of an uplink that is connected, and through which origin is mirrored.
+func (s *Shipper) FindRelay(origin string) (relay string, found bool) {
+	for _, uplink := range s.policy.Uplinks {
+		if _, isConnected := s.FindLinkNode(uplink.Realm); isConnected && s.policy.MayShip(uplink.Realm, origin) {
+			return uplink.Realm, true
+		}
+	}
+	return "", false
+}
+
 // FetchChunk returns the result of Config.ServeChunk in realm, over a link of this node.
 func (s *Shipper) FetchChunk(ctx context.Context, realm string, request []byte) ([]byte, error) {
 	if connected, found := s.view.Load().FindConnectedLink(realm); found && connected.Node == s.config.Node {
@@ -29,9 +39,13 @@ func (s *Shipper) FetchChunk(ctx context.Context, realm string, request []byte) 
 	return nil, fmt.Errorf("node %q has no link to realm %q", s.config.Node, realm)
 }
 
-// MayReadPartition reports whether realm receives the records of a local partition.
-func (s *Shipper) MayReadPartition(realm, partition string) (bool, error) {
-	isExported, err := s.ArePartitionsExported(realm, []string{partition})
+// MayReadPartition reports whether realm receives the records of a partition from this realm.
+func (s *Shipper) MayReadPartition(realm, partition string) (isExported bool, err error) {
+	if origin, _ := api.SplitStream(partition); origin == s.config.Realm {
+		isExported, err = s.ArePartitionsExported(realm, []string{partition})
+	} else if mirror := s.mirrors.FindMirror(origin); mirror != nil {
+		isExported, err = s.exporter.IsPartitionRelayed(mirror.Mirror, realm, partition)
+	}
 	if api.CodeOf(err) == api.CodePermissionDenied {
 		return false, nil
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/fleet"
 	"github.com/kolvana/realmlog/internal/format"
+	"github.com/kolvana/realmlog/internal/node"
 	"github.com/kolvana/realmlog/test/harness"
 )
 
@@ -189,4 +190,70 @@ func TestOneRunFindsAllItsLostInputs(t *testing.T) {
 	require.NoError(t, os.RemoveAll(filepath.Join(f.Node("hq-1").DataDirectory, "outputs")))
 	f.Restart("hq-1")
 	require.Equal(t, "1\n2\n3\n4\n5\n", string(f.buildPartition(fleet.HQ, "hq/total/2").Data))
+}
+
+func TestDirectoryCrossesARelay(t *testing.T) {
+	t.Parallel()
+	const consumerSite = "site-02"
+	f := outputFleet{t, harness.Start(t, harness.Options{
+		Shape: harness.Shape{Sites: 2, Nodes: 1, HQNodes: 1, Workers: 1}, HQExports: []string{},
+		Mirrors: map[string][]string{consumerSite: {outputSite}, outputSite: {consumerSite}},
+	})}
+	for _, realm := range []string{fleet.HQ, outputSite, consumerSite} {
+		f.WaitForFormat(realm, format.Newest)
+	}
+	model := newOutputJob("model", `mkdir "$REALMLOG_OUTPUT"; head -c 1200000 /dev/urandom > "$REALMLOG_OUTPUT/weights"`)
+	forecast := newOutputJob("forecast", `cp -r "$REALMLOG_INPUT_DIR/site-01/model" "$REALMLOG_OUTPUT"`, "@site-01/model")
+	model.Realms, forecast.Realms, forecast.MaxAttempts = []string{outputSite}, []string{consumerSite}, 1
+	f.applyJobs(model, forecast)
+	built := f.buildPartition(outputSite, outputSite+"/model")
+	require.Equal(t, built.SHA256, f.buildPartition(consumerSite, consumerSite+"/forecast").SHA256)
+}
+
+// requireRootIsDenied asks a node of realm for the first chunk of output.
+func (f outputFleet) requireRootIsDenied(realm string, output api.OutputContent) {
+	tree, _ := output.FindChunkTree()
+	client := f.NewClient(realm)
+	harness.WaitUntil(f.t, func(ctx context.Context) error {
+		_, err := client.ReadChunk(ctx, api.ChunkRequest{Partition: output.Partition, RunID: output.RunID, Path: []string{tree.Root}})
+		require.Error(f.t, err, "realm %s has read a chunk of %s", realm, output.Partition)
+		if api.CodeOf(err) == api.CodePermissionDenied {
+			return nil
+		}
+		return err
+	})
+}
+
+func TestRelayPassesOnlyTheOutputsThatItsRulesAndTheExportsOfTheOwnerPermit(t *testing.T) {
+	t.Parallel()
+	const leafSite, unlistedSite = "site-02", "site-03"
+	f := outputFleet{t, harness.Start(t, harness.Options{
+		Shape: harness.Shape{Sites: 3, Nodes: 1, HQNodes: 1, Workers: 1}, Mirrors: map[string][]string{unlistedSite: {outputSite}},
+		DirectLinks: []fleet.DirectLink{{From: leafSite, To: outputSite, Mirrors: []string{fleet.HQ}}},
+		ConfigureNode: func(config *node.Config) {
+			if config.Realm == fleet.HQ {
+				config.Relays = nil
+				config.Exports = []api.PrefixRule{
+					{Realms: []string{outputSite, unlistedSite}, Prefixes: []string{"hq/"}}, {Realms: []string{leafSite}, Prefixes: []string{"hq/build/partition/model"}},
+				}
+			}
+		},
+	})}
+	for _, realm := range []string{fleet.HQ, outputSite, leafSite, unlistedSite} {
+		f.WaitForFormat(realm, format.Newest)
+	}
+	f.Cut(leafSite)
+	const script = `mkdir "$REALMLOG_OUTPUT"; head -c 100000 /dev/urandom > "$REALMLOG_OUTPUT/weights"`
+	forecast := newOutputJob("forecast", script)
+	forecast.Realms = []string{outputSite}
+	f.applyJobs(newOutputJob("model", script), newOutputJob("secret", script), forecast)
+	secret, model := f.buildPartition(fleet.HQ, "hq/secret"), f.buildPartition(fleet.HQ, "hq/model")
+	leaf := f.NewClient(leafSite)
+	harness.WaitUntil(t, func(ctx context.Context) error {
+		_, err := leaf.GetOutput(ctx, api.PartitionRequest{Partition: model.Partition})
+		return err
+	})
+	f.requireContent(model, func(ctx context.Context) (io.ReadCloser, error) { return leaf.OpenOutput(ctx, model) })
+	f.requireRootIsDenied(leafSite, secret)
+	f.requireRootIsDenied(unlistedSite, f.buildPartition(fleet.HQ, outputSite+"/forecast"))
 }

@@ -90,6 +90,30 @@ func (e *Exporter) ArePartitionsExported(realm string, partitions []string) (boo
 	return e.config.ArePartitionsExported(e.openOwnLog(e.loadView()), realm, partitions)
 }
 
+// IsPartitionRelayed reports whether the realm remote may mirror relayed from this realm, and its origin exports partition to remote.
+func (e *Exporter) IsPartitionRelayed(relayed *Mirror, remote, partition string) (bool, error) {
+	if !e.policy.MayRead(remote, relayed.Origin) {
+		return false, nil
+	}
+	log, err := e.loadView().OpenSnapshot(relayed.Origin)
+	if err != nil || log.Log == nil {
+		return false, err
+	}
+	// A filtered copy lacks the policy of its origin.
+	if isFiltered, err := log.IsFiltered(log.End); isFiltered || err != nil || e.mayLackPolicy(relayed) {
+		return false, err
+	}
+	// The uplinks of this realm say nothing about the exports of the origin.
+	config := e.config
+	config.IsUpstream = func(string) bool { return false }
+	return config.ArePartitionsExported(log, remote, []string{partition})
+}
+
+// mayLackPolicy is true while an origin that accepts links may have recorded its first policy after the end of relayed.
+func (e *Exporter) mayLackPolicy(relayed *Mirror) bool {
+	return e.policy.IsUpstream(relayed.Origin) && !relayed.hasCaughtUp.Load()
+}
+
 // HidesLineage is export.Config.HidesLineage for the own log.
 func (e *Exporter) HidesLineage(realms []string, partition string) (bool, error) {
 	return e.config.HidesLineage(e.openOwnLog(e.loadView()), realms, partition)
@@ -108,8 +132,7 @@ func (e *Exporter) RestrictSource(source *transfer.Source, relayed *Mirror, remo
 	}
 	if relayed != nil {
 		origin = relayed.Origin
-		// An origin that accepts links may have recorded its first policy after the end of this copy.
-		access.ExpectsPolicy = func() bool { return e.policy.IsUpstream(origin) && !relayed.hasCaughtUp.Load() }
+		access.ExpectsPolicy = func() bool { return e.mayLackPolicy(relayed) }
 	} else if e.policy.FindUplink(remote) != nil {
 		return nil
 	}
