@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -128,12 +129,35 @@ func (r *revokeFlags) sendRevocation(command *cobra.Command, edit *revocationLis
 			if fetchErr != nil {
 				fmt.Fprintf(command.ErrOrStderr(), "Warning: %s lacks the revocations that this node has signed; repeat this command: %v\n", r.locateRevocations(), fetchErr)
 			}
+			r.coverLaterCertificates(ctx, command, connection, edit.selectRecords(), revocation)
 			r.reportUnknownNode(command, connection)
 			reportDelayedSites(command, connection)
 		}
 		return err
 	})
 	return revocation, err
+}
+
+// maxRevocationLag is how far the time of a revocation may precede the local clock without a warning.
+const maxRevocationLag = time.Minute
+
+// coverLaterCertificates revokes by serial number those of records that published misses, because headquarters has dated it by a clock that is behind the CA's.
+func (r *revokeFlags) coverLaterCertificates(ctx context.Context, command *cobra.Command, connection *client.Client, records []certs.Record, published api.Revocation) {
+	// The revocation of an intermediate has the time of that of its node.
+	if _, isIssuer := certs.FindIssuerNode(r.request.Name); isIssuer || r.request.Serial != "" {
+		return
+	}
+	if time.Since(published.Time) > maxRevocationLag {
+		fmt.Fprintf(command.ErrOrStderr(), "Warning: by the clock of headquarters it is %s. Of the certificates that were issued later, only those in --dir are revoked; correct that clock and repeat this command.\n", formatTime(published.Time))
+	}
+	for _, record := range records {
+		if !record.IssueTime.After(published.Time) {
+			continue
+		}
+		if _, err := connection.RevokeCertificates(ctx, api.RevokeRequest{Realm: record.Realm, Name: record.Name, Serial: record.Serial, AllowUnknownRealm: true}); err != nil {
+			fmt.Fprintf(command.ErrOrStderr(), "Warning: certificate %s stays valid until you copy %s to a node of headquarters: %v\n", record.Serial, r.locateRevocations(), err)
+		}
+	}
 }
 
 // reportUnknownNode reveals a misspelled name, which headquarters cannot refuse because it does not know the users in a site's file.

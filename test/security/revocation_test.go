@@ -3,6 +3,7 @@ package security_test
 import (
 	"context"
 	"errors"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -10,7 +11,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/auth/certs"
+	"github.com/kolvana/realmlog/internal/auth/login"
 	"github.com/kolvana/realmlog/test/harness"
 )
 
@@ -76,4 +79,22 @@ func TestRevocationListCoversBothCertificatesOfADataCentreNodeAndNoLaterIntermed
 	require.NoError(t, verifyEnrolled(current))
 	runCommand(t, "cert", "revoke", "site-2/site-2-node-1", "--yes", "--dir", directory)
 	require.ErrorIs(t, verifyEnrolled(current), certs.ErrRevoked)
+}
+
+func TestRevocationCoversACertificateFromAClockThatIsAheadOfHeadquarters(t *testing.T) {
+	f := startFleet(t, harness.Options{})
+	// The nodes do not read the list of this copy.
+	directory := filepath.Join(t.TempDir(), "ca")
+	require.NoError(t, os.CopyFS(directory, os.DirFS(string(f.Certificates()))))
+	issuer, err := certs.OpenIssuer(directory)
+	require.NoError(t, err)
+	// A certificate is issued after the last revocation of its name.
+	require.NoError(t, issuer.RevokeUntil(time.Now().Add(24*time.Hour), nil, "hq/job"))
+	files, err := issuer.Issue(certs.Subject{Realm: "hq", Kind: certs.KindClient, Name: "job"}, nil, certs.DefaultValidity)
+	require.NoError(t, err)
+	credentials := f.loadCredentials(login.Identity{Certificate: files.Certificate})
+	f.waitForLogin("", credentials, "hq-1")
+
+	f.sendCommand("hq", "cert", "revoke", "hq/job", "--yes", "--dir", directory)
+	require.Equal(t, api.CodeUnauthenticated, api.CodeOf(f.fetchStatusAs(credentials, "hq-1")))
 }
