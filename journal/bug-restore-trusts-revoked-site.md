@@ -9,6 +9,6 @@
 **Fix.** The search first reads them from the staged log, and enforces them until it ends. They are not saved, so a canceled restore leaves none.
 A dry run has no staged log. It therefore takes no directory records over its links either: a revoked node of headquarters could have signed a user, which the restored realm would have kept.
 
-**Test.** `TestRestoreTakesNoEventsFromANodeThatItsBackupRevokes` and `TestStagedRevocationsEndWithTheRestoreAndAreNotSaved`.
+**Test.** `TestRestoreTakesNoEventsFromANodeThatItsBackupRevokes` and `TestStagedRevocationsEndWithTheRestoreAndAreNotSaved`. `TestRestoreAndRecoveryReadRevocationsThatRetentionHasDeleted` checks that the read blocks no restore.
 
 **Cost.** The restore waits 15 s for a revoked site, as for any that is absent. A dry run can list its copy as `used`. Events are still unsigned, so a site that was never revoked is trusted.

@@ -1,6 +1,7 @@
 package certs
 
 import (
+	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -66,7 +67,7 @@ func (s *SeenRevocations) mergeSavedCopies() error {
 	}
 	err = os.MkdirAll(directory, 0o700)
 	if err == nil {
-		err = writeFileAtomic(filepath.Join(directory, s.applied.ComputeDigest()+".crl"), s.applied.Encode())
+		err = WriteStateFile(filepath.Join(directory, s.applied.ComputeDigest()+".crl"), s.applied.Encode())
 	}
 	for index := 0; err == nil && index < len(paths); index++ {
 		_ = os.Remove(paths[index]) // Another process may have removed it.
@@ -107,4 +108,13 @@ func LocateStateDirectory() (string, error) {
 	}
 	home, err := os.UserHomeDir()
 	return filepath.Join(home, ".local", "state", "realmlog"), err
+}
+
+// WriteStateFile replaces a file in the state directory atomically, also while another process replaces it.
+func WriteStateFile(path string, content []byte) error {
+	temporaryPath := path + "." + rand.Text()
+	if err := writeFileAtomic(temporaryPath, content); err != nil {
+		return err
+	}
+	return os.Rename(temporaryPath, path)
 }

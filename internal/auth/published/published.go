@@ -167,7 +167,7 @@ func writeRecord(file string, encoded *pb.Record, chains ...[]*x509.Certificate)
 	if err := os.MkdirAll(filepath.Dir(file), 0o700); err != nil {
 		return err
 	}
-	return certs.WritePublicFile(file, content)
+	return certs.WriteStateFile(file, content)
 }
 
 // loadRecords adds what other processes have saved. It skips a damaged file, which the next Save replaces.
@@ -175,7 +175,7 @@ func loadRecords(directory string) {
 	entries, _ := os.ReadDir(directory)
 	for _, entry := range entries {
 		file, saved := filepath.Join(directory, entry.Name()), new(pb.Batch)
-		if _, isKnown := known.Load(file); isKnown {
+		if _, isKnown := known.Load(file); isKnown || filepath.Ext(file) != ".pb" {
 			continue
 		}
 		if content, err := os.ReadFile(file); err == nil && proto.Unmarshal(content, saved) == nil && len(saved.Records) == 1 {
