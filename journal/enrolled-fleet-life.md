@@ -22,8 +22,15 @@ Each then needed a visit, because nothing can dial a site. The options below wer
 - The fix for a lost record let any valid certificate add its machine. With a stolen intermediate, the thief's certificates would have been recorded and renewed under a good one.
   Those of a revoked node's intermediate now need a record that exists already.
 
+## A random life on real processes
+
+`TestEnrolledFleetSurvivesRandomOperations` runs two data centres and two sites through promotions, restores, rotations, replacements, moves and wrong settings, while one site may be frozen or down.
+It found that [a returned headquarters ended an enrollment](bug-old-headquarters-refuses-invitation.md), and [a shared temporary file](bug-clients-share-temporary-file.md).
+Each realm has one node, and the test keeps to the manual's order where a known issue needs that: it waits for returned revocations and for lost records.
+
 ## Not solved
 
 - A restored headquarters refuses a returned record whose signer it has revoked. The signing time is the signer's own claim, so a thief could backdate the revocation of every site. No test tells the two apart.
-- A stolen intermediate stays valid until it is revoked, because cut-off sites depend on it and do not have the records of other machines.
+  Accepting such records only in a site's first exchange after the restore was considered too. The thief of a data centre has the addresses that the sites dial, so can give them to a site before that exchange, and one site would then revoke all.
+- A stolen intermediate stays valid [at the sites](bug-stolen-intermediate-links.md) until it is revoked, because cut-off sites depend on it and do not have the records of other machines.
 - A client's first call after a theft can go to the thief. Only a list that it was given can prevent that.

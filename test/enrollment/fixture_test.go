@@ -63,13 +63,13 @@ func (f fixture) delegate(realm string) {
 	f.runUntilSuccess(realm, "cert", "delegate", "--dir", string(f.Certificates()))
 }
 
-// restoreBackup empties hq-1 first. The sites resend their events.
-func (f fixture) restoreBackup(path string) {
+// restoreBackup empties hq-1 first.
+func (f fixture) restoreBackup(path, ignoredCopies string) {
 	f.Wipe("hq-1")
 	f.Restart("hq-1")
 	harness.WaitUntil(f.t, func(context.Context) error {
 		// An earlier attempt may have succeeded without an answer.
-		if result := f.RunCommand("hq", "restore", path, "--yes", "--ignore-copies", "site-*"); result.ExitCode != 0 && !strings.Contains(result.Stderr, "already founded") {
+		if result := f.RunCommand("hq", "restore", path, "--yes", "--ignore-copies", ignoredCopies); result.ExitCode != 0 && !strings.Contains(result.Stderr, "already founded") {
 			return fmt.Errorf("restore: %s", result.Stderr)
 		}
 		return nil

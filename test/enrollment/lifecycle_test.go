@@ -189,7 +189,7 @@ func TestLaterNodeAwaitsTheInvitedNodesAlthoughHeadquartersHasLostTheirCount(t *
 	f.runUntilSuccess("hq", "backup", backup)
 	f.startNewNode(f.invite("--nodes", "5"))
 	f.waitForMachines(1)
-	f.restoreBackup(backup)
+	f.restoreBackup(backup, "*")
 	f.waitForMachines(1)
 	second := f.startNewNode(f.invite("--nodes", "4"))
 	f.waitForMachines(2)
