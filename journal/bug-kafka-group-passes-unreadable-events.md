@@ -7,6 +7,7 @@
 **Cause.** Fetches omitted unreadable events, and the client committed the offsets after them.
 
 **Fix.** A fetch does not name its group, so every fetch of a user who can commit is strict, like that of a native group.
+The first version also stopped the user of one whole site, because the grant for its group made partition 0 partly readable. A tester found that; such grants no longer count.
 
 | Rejected | Reason |
 | --- | --- |

@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -88,10 +89,21 @@ func TestUsersAndGrantsApply(t *testing.T) {
 		f := local.withTest(t)
 		reader := f.connectConsumer(append(f.newLogin(access.TokenUser, token), kgo.ConsumeTopics(allTopic))...)
 		require.Equal(t, granted, listIDs(f.pollRecords(reader, len(granted))))
-		login := f.newLogin(access.TokenUser, f.addUser("member", "read:site-01/orders/", "read:hq/consumer/kafka/mine", "append:hq/consumer/kafka/mine"))
-		member := f.joinGroup("mine", orderTopic, login...)
-		records := f.pollRecords(member, len(secret)+len(granted))
-		require.Equal(t, append(secret, granted...), listIDs(records))
+		login := f.newLogin(access.TokenUser, f.addUser("member", "read:site-01/", "read:hq/consumer/kafka/mine", "append:hq/consumer/kafka/mine"))
+		member := f.joinGroup("mine", allTopic, login...)
+		var records []*kgo.Record
+		for !slices.Contains(listIDs(records), granted[1]) {
+			records = append(records, f.pollRecords(member, 1)...)
+		}
+		require.Subset(t, listIDs(records), append(secret, granted...))
+		for _, record := range records {
+			require.True(t, strings.HasPrefix(string(record.Key), "site-01/"), "%s", record.Key)
+		}
+		response, err := member.Request(f.newContext(), &kmsg.ListOffsetsRequest{ReplicaID: -1, Topics: []kmsg.ListOffsetsRequestTopic{{
+			Topic: allTopic, Partitions: []kmsg.ListOffsetsRequestTopicPartition{{CurrentLeaderEpoch: -1, Timestamp: -1}},
+		}}})
+		require.NoError(t, err)
+		require.Zero(t, response.(*kmsg.ListOffsetsResponse).Topics[0].Partitions[0].Offset, "the grants of a group leave partition 0 empty")
 		require.NoError(t, member.CommitRecords(f.newContext(), records...))
 		require.ErrorIs(t, f.commitOffset(f.connectConsumer(login...), "other", 1, 0), kerr.GroupAuthorizationFailed)
 		writer := f.newLogin(access.TokenUser, f.addUser("writer", "append"))

@@ -55,14 +55,22 @@ func (t *topicView) findPartition(list originList, number int32) (partition, int
 	}
 	for len(t.isSelected) <= int(number) {
 		realm := list.Origins[len(t.isSelected)].Realm
-		scope := cmp.Or(t.filter.ResolveFor(realm).StreamPrefix, realm+"/")
-		t.isSelected = append(t.isSelected, t.filter.SelectsRealm(realm) && len(t.principal.ListPrefixes(auth.RoleRead, scope)) > 0)
+		t.isSelected = append(t.isSelected, t.filter.SelectsRealm(realm) && t.canReadRealm(realm))
 	}
 	found := partition{topic: t, origin: &list.Origins[number], end: list.Origins[number].End, isSelected: t.isSelected[number]}
 	if number == ownPartition {
 		found.end = list.ownEnd
 	}
 	return found, 0
+}
+
+// canReadRealm reports whether the user can read any stream of realm in the topic.
+// The grants that a group needs do not count in a strict view, whose partition would stop at the realm's first event.
+func (t *topicView) canReadRealm(realm string) bool {
+	scope := cmp.Or(t.filter.ResolveFor(realm).StreamPrefix, realm+"/")
+	return slices.ContainsFunc(t.principal.ListPrefixes(auth.RoleRead, scope), func(prefix string) bool {
+		return !t.filter.Strict || prefix == scope || !strings.HasPrefix(prefix, realm+"/"+api.ConsumerStreamPrefix)
+	})
 }
 
 // partition is the replay of one origin with the filter of a topic.
