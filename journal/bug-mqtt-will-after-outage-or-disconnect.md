@@ -7,7 +7,8 @@
 **Cause.** The wills that a running node had failed to commit bypassed the search for returned devices. That search looked at each session's last record, which loses its will at a DISCONNECT.
 
 **Fix.** The scan decides about every orphaned will of a clean session, and examines each recent session's first record.
+Another tester then failed two nodes in succession. So an orphaned connection also counts as a return, but only from another run of a node.
 
-**Test.** `TestReturnedDeviceHasNoWillStoredAfterAnOutageOrADisconnect`.
+**Test.** `TestReturnedDeviceHasNoWillStoredAfterAnOutageOrADisconnect`, `TestDeviceThatReturnsAfterTwoFailuresHasNoWillStored`.
 
 **Cost.** A read per recent clean session in a scan that finds such a will. A node that can commit when a connection ends still stores its will at once, as any broker does for another client ID.

@@ -54,6 +54,7 @@ type Config struct {
 type server struct {
 	Config
 	lifetime context.Context
+	bootID   string
 	warnings *rate.Limiter
 
 	clockSample clockSample
@@ -69,7 +70,10 @@ type server struct {
 }
 
 func newServer(ctx context.Context, config Config) *server {
-	return &server{Config: config, lifetime: ctx, warnings: rate.NewLimiter(1, 10), connections: map[string]*connection{}, endedSessions: map[string][]string{}}
+	return &server{
+		Config: config, lifetime: ctx, bootID: api.NewID(), warnings: rate.NewLimiter(1, 10),
+		connections: map[string]*connection{}, endedSessions: map[string][]string{},
+	}
 }
 
 // CollectWills replaces Serve on a node without a listener, which must store the wills of failed nodes while it leads. It runs until ctx is done.

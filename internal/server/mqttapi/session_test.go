@@ -119,7 +119,7 @@ func (f sessionFixture) openConnection(nodeName, clientID, willStream string) (*
 	c.configure(f.grantSessionStreams(f.t.Context()), connect, time.Now())
 	c.session.nodeName = nodeName
 	if willStream != "" {
-		c.session.will = &recordedWill{Node: nodeName, Stream: willStream, Type: defaultEventType}
+		c.session.will = &recordedWill{Node: nodeName, BootID: f.bootID, Stream: willStream, Type: defaultEventType}
 	}
 	_, err := c.session.open(c.appendContext, connect, c.checkTakeover)
 	return c, err
@@ -233,6 +233,19 @@ func TestReturnedDeviceHasNoWillStoredAfterAnOutageOrADisconnect(t *testing.T) {
 		assert.Empty(t, f.backend.streams["hq/disconnected"], "hasScanned %v", hasScanned)
 		assert.Len(t, f.backend.streams["hq/failed"], 1, "hasScanned %v", hasScanned)
 	}
+}
+
+func TestDeviceThatReturnsAfterTwoFailuresHasNoWillStored(t *testing.T) {
+	f := newSessionFixture(t)
+	for _, f.bootID = range []string{"first", "second"} {
+		f.requireConnection("hq-1", "", "hq/returned")
+		f.requireConnection("hq-1", "", "hq/failed")
+	}
+	f.bootID = "third"
+	f.registerConnection(f.requireConnection("hq-1", "", "hq/returned"))
+	f.runCollector(false)
+	require.Empty(t, f.backend.streams["hq/returned"])
+	require.Len(t, f.backend.streams["hq/failed"], 1)
 }
 
 func TestDeletedRecordDoesNotStopTheWillsOfOtherSessions(t *testing.T) {

@@ -25,7 +25,9 @@ const (
 
 // recordedWill is the part of a sessionRecord with which any node can store the will of a connection of Node.
 type recordedWill struct {
-	Node   string `json:"node"`
+	Node string `json:"node"`
+	// BootID tells the runs of Node apart.
+	BootID string `json:"boot_id,omitempty"`
 	Stream string `json:"stream"`
 	// ID is empty unless the message has one.
 	ID       string `json:"id,omitempty"`
@@ -43,7 +45,7 @@ func (s *server) newRecordedWill(ctx context.Context, nodeName string, will *pac
 	if refusal != nil || s.Authority.RequiresCredentials() && !auth.PrincipalFrom(ctx).Allows(auth.RoleAppend, stream) {
 		return nil
 	}
-	recorded := &recordedWill{Node: nodeName, Stream: stream, Type: mapped.Type, Data: mapped.Data, Metadata: encodeMetadata(will, "", "")}
+	recorded := &recordedWill{Node: nodeName, BootID: s.bootID, Stream: stream, Type: mapped.Type, Data: mapped.Data, Metadata: encodeMetadata(will, "", "")}
 	_, hasID := findUserProperty(will, idProperty)
 	if rule, _ := s.findRule(will.Topic); hasID || len(rule.IDFields) > 0 {
 		recorded.ID = mapped.ID

@@ -26,7 +26,7 @@ type sessionWill struct {
 // computeDigest is equal for wills of one user that would append the same event.
 func (s *sessionWill) computeDigest() [sha256.Size]byte {
 	will := *s.record.Will
-	will.Node = ""
+	will.Node, will.BootID = "", ""
 	return sha256.Sum256(encodeJSON([]any{s.record.User, will}))
 }
 
@@ -52,7 +52,8 @@ func (w *willCollector) scanSessions(ctx context.Context, realmTime time.Time, i
 		for index := range records {
 			if last := decodeWill(&records[index]); last != nil && isOrphaned(last) {
 				orphans = append(orphans, last)
-			} else if records[index].Type == sessionEndedType && isRecent(&records[index]) {
+			}
+			if records[index].Type == sessionEndedType && isRecent(&records[index]) {
 				recentStreams = append(recentStreams, strings.Clone(records[index].Stream))
 			}
 		}
@@ -63,7 +64,7 @@ func (w *willCollector) scanSessions(ctx context.Context, realmTime time.Time, i
 	if !slices.ContainsFunc(orphans, (*sessionWill).canReturnWithAnotherID) {
 		recentStreams = nil
 	}
-	reconnectTimes := map[[sha256.Size]byte][]time.Time{}
+	var reconnects []*sessionWill
 	for _, stream := range recentStreams {
 		// The last record has no will once the connection has ended.
 		first, err := w.readRecordWill(ctx, api.ReadStreamRequest{Stream: stream, Limit: 1, Stale: true})
@@ -71,19 +72,37 @@ func (w *willCollector) scanSessions(ctx context.Context, realmTime time.Time, i
 			return err
 		}
 		if first != nil && isRecent(&first.stored) {
-			digest := first.computeDigest()
-			reconnectTimes[digest] = append(reconnectTimes[digest], first.stored.Time)
+			reconnects = append(reconnects, first)
 		}
+	}
+	discardWillsOfReturnedDevices(orphans, reconnects)
+	return w.storeWills(ctx, orphans)
+}
+
+// discardWillsOfReturnedDevices matches each orphan with the earliest of the later reconnects that has its will.
+// Two orphans of one run of a node count as two devices, because that node would have noticed the end of the first.
+func discardWillsOfReturnedDevices(orphans, reconnects []*sessionWill) {
+	orphanedBootIDs := map[string]string{}
+	for _, orphan := range orphans {
+		orphanedBootIDs[orphan.stored.Stream] = orphan.record.Will.BootID
+	}
+	slices.SortFunc(reconnects, func(a, b *sessionWill) int { return a.stored.Time.Compare(b.stored.Time) })
+	reconnectsByDigest := map[[sha256.Size]byte][]*sessionWill{}
+	for _, reconnect := range reconnects {
+		digest := reconnect.computeDigest()
+		reconnectsByDigest[digest] = append(reconnectsByDigest[digest], reconnect)
 	}
 	for _, orphan := range orphans {
 		digest := orphan.computeDigest()
-		times := reconnectTimes[digest]
-		if index := slices.IndexFunc(times, orphan.stored.Time.Before); index >= 0 && orphan.canReturnWithAnotherID() {
+		index := slices.IndexFunc(reconnectsByDigest[digest], func(reconnect *sessionWill) bool {
+			bootID, isOrphaned := orphanedBootIDs[reconnect.stored.Stream]
+			return orphan.stored.Time.Before(reconnect.stored.Time) && (!isOrphaned || bootID != orphan.record.Will.BootID)
+		})
+		if index >= 0 && orphan.canReturnWithAnotherID() {
 			orphan.isDiscarded = true
-			reconnectTimes[digest] = slices.Delete(times, index, index+1)
+			reconnectsByDigest[digest] = slices.Delete(reconnectsByDigest[digest], index, index+1)
 		}
 	}
-	return w.storeWills(ctx, orphans)
 }
 
 // visitLastRecords calls visit with the last records of all sessions, in parts.
