@@ -45,28 +45,41 @@ func (u *unmirroredAppends) addResults(results []api.AppendResult) {
 	u.count.Store(int64(len(u.streams)))
 }
 
+// pendingAppend is an entry of unmirroredAppends.streams.
+type pendingAppend struct {
+	history.Point
+	key string
+}
+
 // findLatest returns, by realm, the last append to a stream that filter selects or, with isExact, that equals its StreamPrefix.
-func (u *unmirroredAppends) findLatest(filter *api.Filter, isExact bool) map[string]history.Point {
+func (u *unmirroredAppends) findLatest(filter *api.Filter, isExact bool) map[string]pendingAppend {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	latest := map[string]history.Point{}
-	include := func(pending history.Point) {
-		if pending.Position > latest[pending.Realm].Position {
-			latest[pending.Realm] = pending
+	latest := map[string]pendingAppend{}
+	include := func(key string) {
+		if pending := u.streams[key]; pending.Position > latest[pending.Realm].Position {
+			latest[pending.Realm] = pendingAppend{pending, key}
 		}
 	}
 	if isExact {
 		realm, _ := api.SplitStream(filter.StreamPrefix)
-		include(u.streams[realm+"/"])
-		include(u.streams[filter.StreamPrefix])
+		include(realm + "/")
+		include(filter.StreamPrefix)
 		return latest
 	}
 	for key, pending := range u.streams {
 		if filter.SelectsRealm(pending.Realm) && (key == pending.Realm+"/" || strings.HasPrefix(key, filter.ResolveFor(pending.Realm).StreamPrefix)) {
-			include(pending)
+			include(key)
 		}
 	}
 	return latest
+}
+
+func (u *unmirroredAppends) removeStream(stream string) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	delete(u.streams, stream)
+	u.count.Store(int64(len(u.streams)))
 }
 
 // removeThrough forgets the appends up to last.
@@ -86,12 +99,22 @@ func (c *Client) awaitOwnAppends(ctx context.Context, filter *api.Filter, isExac
 		return nil
 	}
 	for _, pending := range c.unmirrored.findLatest(filter, isExact) {
-		if !c.awaitMirror(ctx, pending) {
+		if !isExact && pending.key != pending.Realm+"/" && c.isUnreadable(ctx, pending.key) {
+			c.unmirrored.removeStream(pending.key)
+			return c.awaitOwnAppends(ctx, filter, isExact)
+		}
+		if !c.awaitMirror(ctx, pending.Point) {
 			return api.Errorf(api.CodeUnavailable, "the mirror of realm %q has not reached position %d, which this client has appended; "+
 				"retry, select other realms, or accept a prefix with a stale read", pending.Realm, pending.Position)
 		}
 	}
 	return nil
+}
+
+// isUnreadable reports whether stream is not exported to the connected realm, or not granted. No read there can have its events.
+func (c *Client) isUnreadable(ctx context.Context, stream string) bool {
+	request := protoconv.ToReadStreamRequest(api.ReadStreamRequest{Stream: stream, Backward: true, Limit: 1, Stale: true})
+	return api.CodeOf(c.invoke(ctx, readCall, pb.Store_ReadStream_FullMethodName, request, &pb.StreamPage{})) == api.CodePermissionDenied
 }
 
 // awaitMirror reports whether the event at point has arrived within the retry timeout, or never will.

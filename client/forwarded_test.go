@@ -28,7 +28,10 @@ func (m *stalledMirror) ReadEvents(_ context.Context, request api.ReadEventsRequ
 	return api.EventPage{End: true}, nil
 }
 
-func (m *stalledMirror) ReadStream(context.Context, api.ReadStreamRequest) (api.StreamPage, error) {
+func (m *stalledMirror) ReadStream(_ context.Context, request api.ReadStreamRequest) (api.StreamPage, error) {
+	if request.Stream == "site/unexported" {
+		return api.StreamPage{}, api.Errorf(api.CodePermissionDenied, "the stream is not exported")
+	}
 	return api.StreamPage{}, nil
 }
 
@@ -54,7 +57,12 @@ func TestUnmirroredAppendFailsOnlyTheReadsThatWouldOmitIt(t *testing.T) {
 		return api.CodeOf(err)
 	}
 
+	appendTo("site/unexported")
+	_, err = store.ReadEvents(t.Context(), api.ReadEventsRequest{})
+	require.NoError(t, err)
+
 	appendTo("site/a")
+	appendTo("site/unexported")
 	appendTo("hq/a")
 	require.Equal(t, api.CodeUnavailable, readCode(api.ReadStreamRequest{Stream: "site/a"}))
 	for _, request := range []api.ReadStreamRequest{{Stream: "site/a", Stale: true}, {Stream: "site/ab"}, {Stream: "other/a"}, {Stream: "hq/a"}} {
