@@ -71,8 +71,6 @@ func (s *sink) checkExpiredLine(ctx context.Context, line *record) error {
 	case readError == nil:
 		return api.Errorf(api.CodeEventIDExpired, "no deleted event of stream %q equals this line, but its ID %q is refused; "+
 			"give it a new ID, and another stream if this one is sealed", line.stream, line.event.ID)
-	case api.IsTransient(readError):
-		return readError
 	}
 	answer, err := probeIDs(ctx, s.store, line.stream, generateSimilarID(line.event.ID))
 	if err != nil || answer.Code != api.CodeEventIDExpired {

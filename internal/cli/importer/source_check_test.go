@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -96,4 +97,26 @@ func TestRenamedFileWhoseFirstLineIsDeletedIsRefused(t *testing.T) {
 	err := importNamedFile(t.Context(), expiringStore{f.store, "a.log|0"}, "a.log.1", "1\n2\n")
 	require.Regexp(t, `line 1 .*--source "a.log"`, err)
 	require.Empty(t, f.readModelStreams())
+}
+
+// archiveOutageStore has no deleted events to read.
+type archiveOutageStore struct {
+	expiringStore
+	readCount *atomic.Int64
+}
+
+func (s archiveOutageStore) ReadStream(context.Context, api.ReadStreamRequest) (api.StreamPage, error) {
+	s.readCount.Add(1)
+	return api.StreamPage{}, api.Errorf(api.CodeUnavailable, "the archive is unreachable")
+}
+
+func TestGrownFileIsImportedDuringAnOutageOfTheArchive(t *testing.T) {
+	f := newLogFixture(t)
+	store := archiveOutageStore{expiringStore{f.store, "old"}, new(atomic.Int64)}
+	text := `{"stream": "hq/a", "id": "old", "data": 1}` + "\n" + `{"stream": "hq/b", "id": "old", "data": 2}` + "\n" + `{"stream": "hq/log", "id": "new", "data": 3}`
+	summary, err := Import(t.Context(), store, strings.NewReader(text), Options{Type: "T", ExpectedVersion: api.AnyVersion, SkipExpired: true})
+	require.NoError(t, err)
+	require.Equal(t, 2, summary.ExpiredCount)
+	require.Equal(t, "3\n", f.readStream())
+	require.EqualValues(t, 1, store.readCount.Load(), "each read waits for the retry timeout")
 }

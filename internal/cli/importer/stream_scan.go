@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"hash/maphash"
 	"sync"
@@ -13,6 +14,8 @@ type streamScans struct {
 	// mutex permits one read at a time, because a link serves only a few reads of deleted events.
 	mutex sync.Mutex
 	scans map[string]*streamScan
+	// outageError has ended all scans, because each further read would wait for its retry timeout too.
+	outageError error
 }
 
 // streamScan has read the prefix of a stream that precedes request.
@@ -53,8 +56,11 @@ func (s *streamScans) findLine(ctx context.Context, store Store, line *record) (
 		if _, found := scan.eventHashes[hash]; found {
 			return true, nil
 		}
-		if isAtEnd || scan.readError != nil {
-			return false, scan.readError
+		if api.IsTransient(scan.readError) {
+			s.outageError = scan.readError
+		}
+		if err := cmp.Or(scan.readError, s.outageError); isAtEnd || err != nil {
+			return false, err
 		}
 	}
 }
