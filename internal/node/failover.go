@@ -35,9 +35,6 @@ func (c Config) ForRealm(realm string) Config {
 		c.TLS = &files
 	}
 	c.Realm = realm
-	if c.hasGivenUpStandby() {
-		return c
-	}
 	if realm == failover.Primary {
 		standby := []string{failover.Standby}
 		c.Exports = append(slices.Clip(c.Exports), api.PrefixRule{Realms: standby, Prefixes: []string{realm + "/"}})
@@ -54,14 +51,9 @@ func (c Config) ForRealm(realm string) Config {
 	return c
 }
 
-// hasGivenUpStandby requires Failover.
-func (c Config) hasGivenUpStandby() bool {
-	return c.Realm == c.Failover.Primary && len(c.Failover.Addresses) == 0
-}
-
-// describeFailover returns the zero value for a realm without another data centre.
+// describeFailover returns the zero value for a realm without Failover.
 func (c Config) describeFailover() plan.Failover {
-	if c.Failover == nil || c.hasGivenUpStandby() {
+	if c.Failover == nil {
 		return plan.Failover{}
 	}
 	return plan.Failover{Primary: c.Failover.Primary, Standby: c.Failover.Standby, Addresses: c.Failover.Addresses}

@@ -139,7 +139,7 @@ func (c *copySearch) listUnanswered() []string {
 	for _, uplink := range c.shipper.config.Uplinks {
 		realms = append(realms, uplink.Realm)
 	}
-	if policy := c.shipper.policy; policy.HasStandby() {
+	if policy := c.shipper.policy; policy.ExpectsStandby() {
 		realms = append(realms, policy.Failover.Standby)
 	}
 	c.mutex.Lock()

@@ -35,9 +35,9 @@ func (s *Shipper) readUsableEnd(origin string) api.Position {
 	return 0
 }
 
-// DescribeFailover returns nil unless the realm is a standby or has one.
+// DescribeFailover returns nil unless the realm is a standby, expects one, or is fenced by one.
 func (s *Shipper) DescribeFailover() *api.FailoverStatus {
-	if s.findOtherRealm() == "" {
+	if !s.policy.IsStandby() && !s.policy.ExpectsStandby() && (!s.policy.HasStandby() || !s.store.IsSuperseded()) {
 		return nil
 	}
 	status := &api.FailoverStatus{IsStandby: s.policy.IsStandby(), IsFenced: s.store.IsSuperseded()}

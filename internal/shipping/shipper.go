@@ -129,7 +129,7 @@ func New(config Config) (*Shipper, error) {
 		Call: s.callUplink, IsCarrier: s.isUplinkCarrier, FindHistory: s.findLinkedHistory,
 		DialsRealm: func(realm string) bool { return s.policy.FindUplink(realm) != nil },
 	}
-	if s.policy.HasStandby() {
+	if s.policy.ExpectsStandby() {
 		uplink.FindStandbyMark = s.findStandbyMark
 	}
 	s.store.SetUplink(uplink)
@@ -150,7 +150,7 @@ func (s *Shipper) Run(parent context.Context) error {
 	s.tasks.Go(func() { s.recordExports(ctx) })
 	s.tasks.Go(func() { s.saveContacts(ctx) })
 	s.tasks.Go(func() { s.followLinkSettings(ctx) })
-	if s.policy.HasStandby() {
+	if s.policy.ExpectsStandby() {
 		s.tasks.Go(func() { s.probeStandby(ctx) })
 	}
 	if s.policy.IsStandby() {

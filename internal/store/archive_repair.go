@@ -34,16 +34,19 @@ func (s *Store) RepairArchive(ctx context.Context, request api.RepairArchiveRequ
 		return api.ArchiveRepair{}, api.Errorf(api.CodeFailedPrecondition, "the configuration of node %s has no archive.url", s.config.Node)
 	}
 	repair, err := s.callArchiver(ctx, request)
-	if err != nil || !repair.Committed {
+	if err != nil {
 		return repair, err
 	}
-	hasDamage, err := s.machine.View().MarkDamagedSegments(ctx, s.paceUpload)
+	hasDamage, err := s.archive.MarkDamagedSegments(ctx, s.config.Realm, s.paceUpload)
 	if err != nil {
 		return api.ArchiveRepair{}, api.Errorf(api.CodeUnavailable, "cannot check the archive for damaged segments; repeat the request: %v", err)
 	} else if !hasDamage {
 		return repair, nil
 	}
-	refilledCount := repair.RefilledEvents
+	var refilledCount uint64
+	if repair.Committed {
+		refilledCount = repair.RefilledEvents
+	}
 	repair, err = s.callArchiver(ctx, request)
 	repair.RefilledEvents += refilledCount
 	return repair, err

@@ -92,4 +92,9 @@ func TestPromotedStandbyGivesUpTheOtherDataCentre(t *testing.T) {
 	local.Restart("standby-2")
 	local.WaitForStatus("standby-2", func(status api.Status) bool { return status.Realm == "hq" })
 	require.Equal(t, listEventIDs(local.replay("standby-1", "hq"))[0], listEventIDs(local.replay("standby-2", "hq"))[0])
+
+	// No site can tell the old headquarters of the promotion.
+	local.Kill(placedSite + "-1")
+	local.Restart(local.ListNodeNames("hq")...)
+	local.WaitForStatus("hq-1", func(status api.Status) bool { return status.Realm == fleet.Standby })
 }

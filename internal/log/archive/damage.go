@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -20,33 +21,37 @@ const (
 	damageScanConcurrency = 8
 )
 
-// MarkDamagedSegments reads every segment of logs, and creates a marker for each that is damaged.
-// It reports whether a Repair is needed. It may run beside a Writer, and calls pace with the size of each segment.
-func (r *Reader) MarkDamagedSegments(ctx context.Context, logs []Log, pace func(context.Context, int) error) (bool, error) {
+// MarkDamagedSegments reads every stored segment of realm without a marker, and creates one for each that is damaged. It needs no catalog,
+// whose pages may be lost. It reports whether it has created any. It may run beside a Writer, and calls pace with the size of each segment.
+func (r *Reader) MarkDamagedSegments(ctx context.Context, realm string, pace func(context.Context, int) error) (bool, error) {
+	inventories, err := r.listInventories(ctx, realm)
+	if err != nil {
+		return false, err
+	}
 	var hasDamage atomic.Bool
-	group, ctx := errgroup.WithContext(ctx)
+	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(damageScanConcurrency)
-	checkSegment := func(segment Entry) error {
-		if err := r.WithEmptyCache(ctx).verifySegment(segment); !isLost(err) {
-			return describeObjectError(segment.Key, err)
+	for _, stored := range inventories {
+		for index := 0; index < len(stored) && groupContext.Err() == nil; index++ {
+			if stored[index].isMarked {
+				continue
+			}
+			key := stored[index].key
+			group.Go(func() error {
+				search := segmentSearch{reader: r.WithEmptyCache(groupContext)}
+				entry, err := search.loadEntry(key)
+				if err == nil {
+					err = cmp.Or(pace(groupContext, int(entry.Bytes)), search.reader.verifySegment(entry))
+				}
+				if !isLost(err) {
+					return describeObjectError(key, err)
+				}
+				hasDamage.Store(true)
+				return r.store.replace(groupContext, key+damageSuffix, []byte(key))
+			})
 		}
-		hasDamage.Store(true)
-		return r.store.replace(ctx, segment.Key+damageSuffix, []byte(segment.Key))
 	}
-	var err error
-	for index := 0; err == nil && index < len(logs); index++ {
-		err = r.WithEmptyCache(ctx).visitSegments(logs[index], eventlog.Range{First: 1, Last: logs[index].Catalog.End.Position}, func(segment usedSegment) error {
-			group.Go(func() error { return checkSegment(segment.Entry) })
-			return errors.Join(ctx.Err(), pace(ctx, int(segment.Bytes)))
-		})
-		if _, isLoss := errors.AsType[*Loss](err); isLoss {
-			hasDamage.Store(true)
-			err = nil
-		}
-	}
-	if checkErr := group.Wait(); checkErr != nil {
-		err = checkErr
-	}
+	err = cmp.Or(group.Wait(), ctx.Err())
 	return hasDamage.Load(), err
 }
 
@@ -116,7 +121,7 @@ func (s *segmentSearch) readIntactRuns(catalog Catalog, damaged storedSegment) (
 	return runs, err
 }
 
-// findUsedPart returns the zero value unless catalog refers to candidate.
+// findUsedPart returns the zero value unless catalog refers to candidate, or lacks the page that would tell and candidate is of this history.
 func (s *segmentSearch) findUsedPart(catalog Catalog, candidate storedSegment) (used usedSegment, _ error) {
 	err := s.reader.visitSegments(Log{Catalog: catalog}, candidate.Range, func(segment usedSegment) error {
 		if segment.Key == candidate.key {
@@ -124,10 +129,22 @@ func (s *segmentSearch) findUsedPart(catalog Catalog, candidate storedSegment) (
 		}
 		return nil
 	})
-	if _, isLoss := errors.AsType[*Loss](err); isLoss {
-		return used, nil
+	if _, isLoss := errors.AsType[*Loss](err); !isLoss || used.Key != "" {
+		return used, ignoreLoss(err)
 	}
-	return used, err
+	isOwn, err := s.isOwnSegment(candidate)
+	if isOwn {
+		used.Entry, err = s.loadEntry(candidate.key)
+		used.used = used.Segment
+	}
+	return used, ignoreLoss(err)
+}
+
+func ignoreLoss(err error) error {
+	if _, isLoss := errors.AsType[*Loss](err); isLoss || isLost(err) {
+		return nil
+	}
+	return err
 }
 
 // appendToRuns adds the first block of raw to the last of runs, or to a new one if it does not follow that.

@@ -42,7 +42,7 @@ func (f *fixture) damageBlocks(segment Entry, positions ...api.Position) {
 }
 
 func (f *fixture) markDamagedSegments() bool {
-	hasDamage, err := f.newReader(0, false).MarkDamagedSegments(f.t.Context(), []Log{{Name: f.logName, Catalog: f.inherited}}, skipPacing)
+	hasDamage, err := f.newReader(0, false).MarkDamagedSegments(f.t.Context(), "hq", skipPacing)
 	require.NoError(f.t, err)
 	return hasDamage
 }
@@ -103,4 +103,17 @@ func TestRepairReplacesADamagedSegmentFromAnySource(t *testing.T) {
 			require.Empty(t, f.requireAccounted(damagedLogEvents))
 		})
 	}
+}
+
+func TestRepairListsTheDamagedBlocksOfAStoreWithoutTheLastSegment(t *testing.T) {
+	t.Parallel()
+	f, segment, _ := newDamageFixture(t, 12*blockEvents)
+	f.damageBlocks(segment, 2561)
+	f.deleteSegmentAndPage(f.inherited.lastKey)
+	require.True(t, f.markDamagedSegments())
+	repairs, err := f.newWriter().Repair(t.Context(), f.buildSnapshot(damagedLogEvents), RepairOptions{AcceptsStore: true})
+	require.ErrorIs(t, err, ErrUndeclaredLoss)
+	f.repairAndRecord(damagedLogEvents)
+	require.Equal(t, repairs[0].Gaps, f.gaps)
+	require.Equal(t, []api.Position{2561, 4097, 4609, 5121, 5633}, f.requireAccounted(damagedLogEvents))
 }

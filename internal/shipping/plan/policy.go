@@ -68,6 +68,9 @@ func (p *Policy) IsStandby() bool { return p.Realm == p.Failover.Standby }
 // HasStandby reports whether Realm is the primary of a standby.
 func (p *Policy) HasStandby() bool { return p.Realm == p.Failover.Primary }
 
+// ExpectsStandby is HasStandby unless the realm has given its standby up. It then waits for none, but still fences one that returns.
+func (p *Policy) ExpectsStandby() bool { return p.HasStandby() && len(p.Failover.Addresses) > 0 }
+
 // IsOwnStandby reports whether remote is the standby of Realm. Its own log is not mirrored, because a promotion drops that.
 func (p *Policy) IsOwnStandby(remote string) bool {
 	return p.HasStandby() && remote == p.Failover.Standby

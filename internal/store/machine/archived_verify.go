@@ -52,7 +52,9 @@ func (v *View) VerifyArchive(ctx context.Context, maxSegments int, pace func(con
 	}
 	if len(point.Logs) == 0 {
 		// Until its first upload, a restored realm reads through the catalogs of the previous history.
-		point.Logs = v.listRecordedCatalogs()
+		for _, recorded := range v.state.archive.logs {
+			point.Logs = append(point.Logs, archive.Log{Name: recorded.Name, Catalog: recorded.Catalog})
+		}
 	}
 	err = errors.Join(reader.Verify(ctx, point.Logs, maxSegments, pace), reader.VerifyTail(ctx, realm, history, pace))
 	if err != nil {
@@ -67,16 +69,4 @@ func (v *View) VerifyArchive(ctx context.Context, maxSegments int, pace func(con
 		return missing[0]
 	}
 	return err
-}
-
-// MarkDamagedSegments is archive.Reader.MarkDamagedSegments for the recorded catalogs.
-func (v *View) MarkDamagedSegments(ctx context.Context, pace func(context.Context, int) error) (bool, error) {
-	return v.machine.config.Archive.MarkDamagedSegments(ctx, v.listRecordedCatalogs(), pace)
-}
-
-func (v *View) listRecordedCatalogs() (logs []archive.Log) {
-	for _, recorded := range v.state.archive.logs {
-		logs = append(logs, archive.Log{Name: recorded.Name, Catalog: recorded.Catalog})
-	}
-	return logs
 }
