@@ -10,4 +10,7 @@
 
 **Test.** `TestNewOrRestoredSiteAwaitsTheNodesOfAllItsOpenInvitations`.
 
-**Cost.** An invitation that is repeated because its token was lost counts twice, until `site cancel`. The refusal of appends names that command.
+**Cost.** An invitation that is repeated because its token was lost counts twice, until it expires or `site cancel`. The refusal of appends names that command.
+
+The first fix kept that count for good, which an independent model tester (operator) found. An expiry now lowers it, but never to one node, which would bring this bug back.
+`TestExpiryOfARepeatedInvitationLowersTheCountButNotToOneNode` shows both.

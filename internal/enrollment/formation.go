@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/auth/certs"
@@ -18,25 +19,50 @@ import (
 // CountInitialVoters returns the fewest voters whose majority is also one of nodeCount nodes.
 func CountInitialVoters(nodeCount uint32) int { return int(nodeCount / 2 * 2) }
 
+// otherNodes describes the nodes of the invitations that the first node has not used.
+type otherNodes struct {
+	Count int `json:"count"`
+	// Expires is the latest expiry of those invitations.
+	Expires time.Time `json:"expires"`
+}
+
 // countOtherInvitedNodes counts the nodes that the invitations other than used can still admit. It omits
 // an invitation to another restore, and one with which a node that a restore replaces has enrolled.
-func (s *Service) countOtherInvitedNodes(record *site, used *invitation) (count int) {
+func (s *Service) countOtherInvitedNodes(record *site, used *invitation) (others otherNodes) {
 	now, revokedAt := s.config.Now(), s.config.Authority.FindRevocationTime(record.Realm, "")
 	for _, other := range record.Invitations {
 		isOpen := other.SecretHash != used.SecretHash && !other.Restore && now.Before(other.Expires) && other.IssueTime.After(revokedAt)
 		isReplaced := used.Restore && record.countNodes(func(node machine) bool { return node.SecretHash == other.SecretHash }) > 0
-		if isOpen && !isReplaced {
-			count += other.Remaining[api.MachineNode]
+		if count := other.Remaining[api.MachineNode]; isOpen && !isReplaced && count > 0 {
+			others = otherNodes{Count: others.Count + count, Expires: slices.MaxFunc([]time.Time{others.Expires, other.Expires}, time.Time.Compare)}
 		}
 	}
-	return count
+	return others
+}
+
+// omitExpiredNodes no longer awaits the nodes of other invitations that have expired unused, as a repeated one does.
+// Only an operator may let a site start with a single node.
+func (s *site) omitExpiredNodes(now time.Time) {
+	if s.InitialNodeCount == nil || s.OtherNodes.Count == 0 || now.Before(s.OtherNodes.Expires) {
+		return
+	}
+	count := s.countNodes(func(candidate machine) bool { return !s.isReplaced(candidate.Name) })
+	for _, open := range s.Invitations {
+		if now.Before(open.Expires) {
+			count += open.Remaining[api.MachineNode]
+		}
+	}
+	if count = max(count, s.OwnNodeCount); count > 1 && uint32(count) < *s.InitialNodeCount {
+		s.InitialNodeCount = new(uint32(count))
+		s.finishFormation()
+	}
 }
 
 // awaitInvitedNodes requires that the first node of used has just taken its place.
-func (s *site) awaitInvitedNodes(used *invitation, otherNodeCount int) {
-	count := uint32(used.Remaining[api.MachineNode] + 1 + otherNodeCount)
-	if s.InitialNodeCount == nil || *s.InitialNodeCount < count {
-		s.InitialNodeCount = &count
+func (s *site) awaitInvitedNodes(used *invitation, others otherNodes) {
+	ownCount := used.Remaining[api.MachineNode] + 1
+	if count := uint32(ownCount + others.Count); s.InitialNodeCount == nil || *s.InitialNodeCount < count {
+		s.InitialNodeCount, s.OwnNodeCount, s.OtherNodes = &count, ownCount, others
 	}
 }
 
@@ -114,6 +140,7 @@ func (s *Service) describeSite(ctx context.Context, subject certs.Subject, keyHa
 		if err != nil {
 			return nil, err
 		}
+		record.omitExpiredNodes(s.config.Now())
 		isMirrored := s.config.IsMirrored(record.Realm)
 		if request.IsWaiting && requester.Role == api.MachineNode && record.isUnstarted(isMirrored) {
 			record.replaceInitializer(requester, request.Generation)

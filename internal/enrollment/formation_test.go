@@ -163,3 +163,18 @@ func TestNewOrRestoredSiteAwaitsTheNodesOfAllItsOpenInvitations(t *testing.T) {
 		require.EqualValues(t, 1, h.enroll(h.invite(api.InviteRequest{Realm: "site-2", Nodes: 1}), "10.0.3.1").Admission.GetInitialNodeCount())
 	})
 }
+
+func TestExpiryOfARepeatedInvitationLowersTheCountButNotToOneNode(t *testing.T) {
+	for nodeCount, expected := range map[int32]uint32{3: 3, 1: 2} {
+		runInVirtualTime(t, func(t *testing.T, h *headquarters) {
+			request := api.InviteRequest{Realm: "site-1", Nodes: nodeCount}
+			h.invite(request)
+			first := h.enroll(h.invite(request), "10.0.1.1")
+			// A restore ends the invitations, but nobody has decided against their nodes.
+			h.loseEvents(func() {})
+			require.EqualValues(t, 2*nodeCount, h.fetchAdmission(first, &enrollmentpb.SiteRequest{}, nil).GetInitialNodeCount())
+			time.Sleep(day)
+			require.Equal(t, expected, h.fetchAdmission(first, &enrollmentpb.SiteRequest{}, nil).GetInitialNodeCount())
+		})
+	}
+}

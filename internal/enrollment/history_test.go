@@ -237,3 +237,13 @@ func TestCallPassesAnOldHeadquartersThatLacksTheInvitation(t *testing.T) {
 	_, err = caller.Call(t.Context(), newRequest)
 	require.NoError(t, err)
 }
+
+func TestRevokedIssuerThatPrecedesAnotherInitNeedsNoRecord(t *testing.T) {
+	h := newHeadquarters(t)
+	chain, err := certs.ParseCertificates(h.enroll(h.invite(api.InviteRequest{Realm: "site-1", Nodes: 1}), "10.0.1.1").Chain)
+	require.NoError(t, err)
+	clear(h.log.lastEvents)
+	require.Error(t, h.nodes[0].CheckKey(t.Context(), chain))
+	h.lossTime = time.Now()
+	require.NoError(t, h.nodes[0].CheckKey(t.Context(), chain))
+}

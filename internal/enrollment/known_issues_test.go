@@ -3,11 +3,13 @@ package enrollment_test
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/client"
 	"github.com/kolvana/realmlog/internal/auth/certs"
 	"github.com/kolvana/realmlog/internal/base/knownissue"
 )
@@ -24,6 +26,15 @@ func (h *headquarters) enrollAtSharedHost(realm string) []*x509.Certificate {
 func isTrustedNode(config *tls.Config, chain []*x509.Certificate) bool {
 	_, err := chain[0].Verify(x509.VerifyOptions{DNSName: sharedHost, Roots: config.RootCAs, Intermediates: certs.Roots(chain[1:]).NewPool()})
 	return err == nil && (config.VerifyConnection == nil || config.VerifyConnection(tls.ConnectionState{PeerCertificates: chain}) == nil)
+}
+
+func TestKnownIssueClientWithOnlyATokenRefusesANodeOfAnotherSiteAtTheSameAddress(t *testing.T) {
+	t.Setenv("STATE_DIRECTORY", t.TempDir())
+	h := newHeadquarters(t)
+	config, err := client.LoadTLS(client.TLSFiles{CA: filepath.Join(h.directory, certs.CAFileName)})
+	require.NoError(t, err)
+	require.True(t, isTrustedNode(config, h.enrollAtSharedHost("site-1")))
+	knownissue.ExpectFailure(t, !isTrustedNode(config, h.enrollAtSharedHost("site-2")), "a client without a certificate or NodeRealm checks the address of a node, but not its realm")
 }
 
 func TestKnownIssueClientWithoutTheRevocationListRefusesARevokedNode(t *testing.T) {

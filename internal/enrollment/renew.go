@@ -69,11 +69,11 @@ func (s *Service) renew(ctx context.Context, chain []*x509.Certificate, request 
 
 const reportTimeout = 5 * time.Second
 
-// mayHaveLostRecords reports whether intermediate precedes the latest restore or unplanned promotion.
+// mayHaveLostRecords reports whether intermediate precedes the latest `init`, restore or unplanned promotion.
 // A missing record is then no evidence that a certificate of it is forged.
 func (s *Service) mayHaveLostRecords(intermediate *x509.Certificate) bool {
 	position, err := s.config.FindLossPosition()
-	if err != nil || position == 0 {
+	if err != nil {
 		return false
 	}
 	historyStart, err := s.config.ReadCommitTime(position + 1)

@@ -23,6 +23,9 @@ type site struct {
 	Generation  uint32 `json:"generation,omitempty"`
 	// InitialNodeCount is as in enrollmentpb.Admission. It is replaced, never modified.
 	InitialNodeCount *uint32 `json:"initial_node_count,omitempty"`
+	// OwnNodeCount and OtherNodes are the parts of its first value: from the invitation of the first node, and from the others.
+	OwnNodeCount int        `json:"own_node_count,omitempty"`
+	OtherNodes   otherNodes `json:"other_nodes,omitzero"`
 	// NodeCountLimit is the result of a cancellation while InitialNodeCount is nil, as after a restore has lost it.
 	// It only lowers the count that a node already has, because the realm may have been running for long.
 	NodeCountLimit *uint32 `json:"node_count_limit,omitempty"`
@@ -134,7 +137,7 @@ func (s *site) findInvitation(secretHash string, now time.Time) (*invitation, er
 // admit returns the entry of joining, which it adds unless that has already joined with used.
 // A known key with another invitation keeps its name, so that a machine whose certificate is no longer valid can return.
 // If that invitation replaces it, it may have another address.
-func (s *site) admit(used *invitation, joining applicant, nameSuffix string, otherNodeCount int) (*machine, error) {
+func (s *site) admit(used *invitation, joining applicant, nameSuffix string, others otherNodes) (*machine, error) {
 	s.reviveNodes(used)
 	known := s.findMachine(func(candidate machine) bool { return candidate.KeyHash == joining.KeyHash })
 	if known != nil && known.Role == joining.Role && slices.Contains(used.Replace, known.Name) {
@@ -167,7 +170,7 @@ func (s *site) admit(used *invitation, joining applicant, nameSuffix string, oth
 	if joining.Role == api.MachineNode {
 		if added.AwaitsRestore, used.Restore = used.Restore, false; added.AwaitsRestore {
 			s.Initializer, s.Generation, s.InitialNodeCount, s.NodeCountLimit = "", 0, nil, nil
-			s.awaitInvitedNodes(used, otherNodeCount)
+			s.awaitInvitedNodes(used, others)
 		}
 		s.displaceNodes(&added)
 	}

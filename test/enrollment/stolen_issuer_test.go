@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/auth"
 	"github.com/kolvana/realmlog/internal/auth/certs"
 	"github.com/kolvana/realmlog/internal/transport"
@@ -54,4 +55,24 @@ func TestHeadquartersLinksOnlyWithTheRecordedMachinesOfARevokedNode(t *testing.T
 	f.Restart("hq-1")
 	f.waitForReplay(running)
 	require.Error(t, dial(t.Context()))
+}
+
+func TestSiteShipsAndRenewsAfterAnotherInitOfARevokedHeadquarters(t *testing.T) {
+	f := startHeadquarters(t, harness.Shape{HQNodes: 1})
+	member := f.startNewNode(f.invite("--nodes", "1"))
+	before := f.waitForMachines(1)[0]
+	f.Wipe("hq-1")
+	f.runCert("revoke", "hq/hq-1", "--yes")
+	f.runCert("node", "hq-1", "--realm", "hq", "--host", "127.0.0.1")
+	f.Restart("hq-1")
+	harness.WaitUntil(t, func(ctx context.Context) error {
+		// That code means that an earlier attempt has succeeded.
+		if err := f.headquarters.Init(ctx); api.CodeOf(err) != api.CodeFailedPrecondition {
+			return err
+		}
+		return nil
+	})
+	f.delegate("hq")
+	f.waitForReplay(f.startLoad(f.connect(member)))
+	f.waitForMachines(1, func(listed api.Machine) bool { return listed.Serial != before.Serial })
 }
