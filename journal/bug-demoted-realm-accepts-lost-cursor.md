@@ -9,3 +9,5 @@
 **Fix.** Such a standby uses the cursors of each origin, as a restored realm does.
 
 **Test.** `TestDemotedRealmRefusesTheCursorOfADroppedEventThatWasLost`.
+
+**Cost.** It also refuses a plain cursor in a later history of a restored site, because it cannot tell whether that restore preceded the demotion. A token resumes.

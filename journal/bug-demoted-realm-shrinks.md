@@ -10,4 +10,6 @@
 
 **Test.** `TestDemotedRealmIsUnavailableUntilItHasItsDroppedEventsAgain`.
 
-**Cost.** If a site never sends the new headquarters what only the old one had, the standby serves it only to stale reads.
+**The first fix was incomplete.** A tester showed that a mirror which the promotion or a later restore had really shortened stayed `unavailable`. The guard now ends at what the primary offers, or with a resolved fork.
+
+**Cost.** Without a link to the primary, such a mirror is served only to stale reads.

@@ -6,6 +6,8 @@
 
 **Cause.** Staging removed all priority marks, because no backup has their batches. A survivor does have them.
 
-**Fix.** A recovery keeps the marks of its survivor. If no node has a batch, the stream is `unavailable` until the site sends it again, as after any loss of the batches.
+**Fix.** A recovery keeps the marks whose batches a survivor has.
 
-**Test.** `TestRecoveryKeepsThePriorityMarksOfItsSurvivor`.
+**The first fix was wrong.** It kept every mark. A tester showed that one without batches made all priority streams of a cut-off site `unavailable`.
+
+**Test.** `TestRecoveryKeepsThePriorityMarksWhoseBatchesItsSurvivorHas`.

@@ -11,7 +11,8 @@ The first fix dropped the cursor. A tester showed that a rare filter then needed
 
 A second tester showed that times do not rise in a filtered copy after an added export: 5 of 10 events were never printed. No point can then separate printed from omitted events,
 so the token becomes a bare cursor with the printed ranges, which the command skips. Refusing such a token would have stopped paging with a fixed bound, and rewinding alone would have repeated events.
+A third tester showed that such a token hid the loss of the printed events. Each range now has the token at its end, which the command checks with each page.
 
-**Tests.** `TestTokenOfAReplayWithUntilPassesNoLaterEvent`, `TestReplaysWithRisingUntilPrintEachEventOfALateExportOnce`.
+**Tests.** `TestTokenOfAReplayWithUntilPassesNoLaterEvent`, `TestReplaysWithRisingUntilPrintEachEventOfALateExportOnce`, `TestTokenWithPrintedRangesReportsTheirLoss`.
 
 **Cost.** One more read, or three for a filtered copy. Only the command accepts a token with ranges. A priority replay with `--until` prints no token.

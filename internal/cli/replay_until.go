@@ -3,9 +3,9 @@ package cli
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"iter"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -19,13 +19,15 @@ import (
 
 const (
 	printedRangeSeparator = "~"
-	printedRangeFormat    = "%d.%d"
+	untilSeparator        = "."
 )
 
 // printedRange has the events up to cursor that were committed before until.
 type printedRange struct {
 	cursor api.Cursor
 	until  time.Time
+	// token ends at cursor, and has the points by which a node detects the loss of those events.
+	token api.Token
 }
 
 // resumableReplay is a replay that ends with a token.
@@ -40,12 +42,13 @@ func newResumableReplay(store api.Store, request api.ReadEventsRequest) (*resuma
 	replay := &resumableReplay{store: store, request: request}
 	replay.request.Token = api.Token(parts[0])
 	for _, part := range parts[1:] {
-		var cursor api.Cursor
-		var untilNanoseconds int64
-		if _, err := fmt.Sscanf(part, printedRangeFormat, &cursor, &untilNanoseconds); err != nil {
-			return nil, api.Errorf(api.CodeInvalidArgument, "token %.40q is not the unchanged token of a replay: %v", request.Token, err)
+		text, until, _ := strings.Cut(part, untilSeparator)
+		token, err := history.DecodeToken(api.Token(text))
+		untilNanoseconds, untilErr := strconv.ParseInt(until, 10, 64)
+		if err != nil || untilErr != nil {
+			return nil, api.Errorf(api.CodeInvalidArgument, "token %.40q is not the unchanged token of a replay", request.Token)
 		}
-		replay.printed = append(replay.printed, printedRange{cursor, time.Unix(0, untilNanoseconds)})
+		replay.printed = append(replay.printed, printedRange{token.Cursor, time.Unix(0, untilNanoseconds), api.Token(text)})
 	}
 	return replay, nil
 }
@@ -59,14 +62,26 @@ func (r *resumableReplay) readPages(ctx context.Context) iter.Seq2[api.EventPage
 	}
 	return func(yield func(api.EventPage, error) bool) {
 		for page, err := range explainEmptyReplay(ctx, r.store, r.request) {
-			if len(r.printed) > 0 {
+			if err == nil && len(r.printed) > 0 {
+				err = r.checkPrintedRanges(ctx)
 				page.Events = slices.DeleteFunc(slices.Clone(page.Events), isPrinted)
 			}
-			if !yield(page, err) {
+			if !yield(page, err) || err != nil {
 				return
 			}
 		}
 	}
+}
+
+// checkPrintedRanges fails if a printed event is lost. It must follow the read of each page, which could otherwise be of a later history.
+func (r *resumableReplay) checkPrintedRanges(ctx context.Context) (err error) {
+	request := r.request
+	request.After, request.History, request.Limit, request.Wait, request.ReuseBuffers = 0, 0, 1, false, false
+	for index := 0; err == nil && index < len(r.printed); index++ {
+		request.Token = r.printed[index].token
+		_, err = r.store.ReadEvents(ctx, request)
+	}
+	return err
 }
 
 // rewindToken returns the token to print for text, that of the last page.
@@ -80,7 +95,7 @@ func (r *resumableReplay) rewindToken(ctx context.Context, text api.Token) (api.
 	if err != nil {
 		return "", nil
 	}
-	latest, printed := printedRange{token.Cursor, until}, slices.Clone(r.printed)
+	latest, printed := printedRange{token.Cursor, until, text}, slices.Clone(r.printed)
 	if !until.IsZero() {
 		firstOmitted, err := r.findFirstOmitted(ctx, r.request)
 		if err != nil {
@@ -101,7 +116,7 @@ func (r *resumableReplay) rewindToken(ctx context.Context, text api.Token) (api.
 	}
 	text = token.Encode()
 	for _, earlier := range printed {
-		text += api.Token(fmt.Sprintf(printedRangeSeparator+printedRangeFormat, earlier.cursor, earlier.until.UnixNano()))
+		text += api.Token(printedRangeSeparator + string(earlier.token) + untilSeparator + strconv.FormatInt(earlier.until.UnixNano(), 10))
 	}
 	return text, nil
 }

@@ -126,7 +126,7 @@ func New(config Config) (*Shipper, error) {
 	}
 	s.health.Shipper = s
 	uplink := store.Uplink{
-		Call: s.callUplink, IsCarrier: s.isUplinkCarrier, FindHistory: s.findLinkedHistory,
+		Call: s.callUplink, IsCarrier: s.isUplinkCarrier, FindHistory: s.findLinkedHistory, FindPrimaryEnd: s.findPrimaryEnd,
 		DialsRealm: func(realm string) bool { return s.policy.FindUplink(realm) != nil },
 	}
 	if s.policy.ExpectsStandby() {

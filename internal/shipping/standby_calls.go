@@ -12,6 +12,7 @@ import (
 	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/format"
+	"github.com/kolvana/realmlog/internal/log/history"
 	"github.com/kolvana/realmlog/internal/shipping/link"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
 	"github.com/kolvana/realmlog/internal/shipping/replica"
@@ -77,7 +78,7 @@ func (h *linkHandler) ServeFailover(ctx context.Context, carried *link.Link, str
 		}
 		if len(request) == 0 {
 			_ = h.awaitCommittedEvents(ctx) // An outdated answer only leaves more for the handover.
-		} else if err := h.store.CommitSupersession(ctx, nil); err != nil {
+		} else if err := h.store.CommitHandoverFence(ctx, carried.Format); err != nil {
 			return nil, err
 		}
 		current := h.describeLink(carried).BuildAdvertisement(h.store, &h.policy, h.view.Load())
@@ -89,6 +90,15 @@ func (h *linkHandler) ServeFailover(ctx context.Context, carried *link.Link, str
 func (s *Shipper) IsPrimaryLinked() bool {
 	connected, isLinked := s.view.Load().FindConnectedLink(s.policy.Failover.Primary)
 	return isLinked && !connected.Degraded && s.policy.IsStandby()
+}
+
+// findPrimaryEnd implements store.Uplink.FindPrimaryEnd.
+func (s *Shipper) findPrimaryEnd(origin string) api.Position {
+	view := s.view.Load()
+	if !s.IsPrimaryLinked() || view.FindOfferedEnd(s.policy.Failover.Primary) == 0 {
+		return history.Unbounded
+	}
+	return view.FindOfferedEnd(origin)
 }
 
 // RequestHandover fences the primary of this standby, and returns the final end of its own log once this node has

@@ -14,6 +14,7 @@ import (
 	"github.com/kolvana/realmlog/internal/base/memory"
 	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/log/history"
 	"github.com/kolvana/realmlog/internal/store/machine"
 )
 
@@ -35,6 +36,8 @@ type Uplink struct {
 	IsCarrier func(node string) bool
 	// FindStandbyMark is that of machine.PermitIssuer.
 	FindStandbyMark func(ctx context.Context, origin string) (event.Mark, error)
+	// FindPrimaryEnd, unless nil, is the parameter of machine.View.CheckRefilled.
+	FindPrimaryEnd func(origin string) api.Position
 }
 
 // SetUplink sets the source of deleted events.
@@ -45,6 +48,13 @@ func (s *Store) findLinkedHistory(origin string, requested api.HistoryID) (lates
 		return uplink.FindHistory(origin, requested)
 	}
 	return 0, false
+}
+
+func (s *Store) findPrimaryEnd(origin string) api.Position {
+	if uplink := s.uplink.Load(); uplink != nil && uplink.FindPrimaryEnd != nil {
+		return uplink.FindPrimaryEnd(origin)
+	}
+	return history.Unbounded
 }
 
 func (s *Store) callUplink(request []byte) ([]byte, error) {

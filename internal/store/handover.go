@@ -210,7 +210,7 @@ func (s *Store) awaitHandover(ctx context.Context, primary Primary, change *mach
 	return nil
 }
 
-// decideHandover must succeed before change is committed. Before format version 4 there is no Handover, and no cancel.
+// decideHandover must succeed before change is committed. Before format version 4 there is no Handover, and the fence cannot be canceled.
 func decideHandover(ctx context.Context, primary Primary, change machine.RoleChange) error {
 	if change.Handover == nil {
 		return nil

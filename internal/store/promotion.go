@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -181,7 +182,8 @@ func (s *Store) cancelHandover(ctx context.Context, isDryRun bool) (api.Promotio
 func (s *Store) describeCompletedPromotion(ctx context.Context) (completed api.Promotion, err error) {
 	err = s.readOnce(AllowFencedReads(ctx), false, func(view *machine.View) (err error) {
 		if view.IsHandoverPending() {
-			return api.Errorf(api.CodeFailedPrecondition, "a planned switch has fenced this data centre; repeat it at the standby, or if that is lost, pass --cancel to serve realm %q here again", s.config.Realm)
+			return cmp.Or[error](view.CheckHandoverCancel(), api.Errorf(api.CodeFailedPrecondition,
+				"a planned switch has fenced this data centre; repeat it at the standby, or if that is lost, pass --cancel to serve realm %q here again", s.config.Realm))
 		}
 		if !view.HasChangedRole() || view.CheckNotSuperseded() != nil {
 			return api.Errorf(api.CodeFailedPrecondition, "node %s belongs to realm %q; send the request to a node of its standby, realm %q", s.config.Node, s.config.Realm, s.config.Roles.Standby)

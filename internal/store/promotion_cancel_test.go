@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/store/machine"
 	"github.com/kolvana/realmlog/internal/store/machine/machinetest"
 )
@@ -17,7 +18,7 @@ import (
 func TestNodeWithoutAMajorityOffersNoCancel(t *testing.T) {
 	realm := startNodes(t, 3, func(config *Config) { config.Roles = Roles{Primary: testRealmName, Standby: "standby"} })
 	node := realm.nodes[0]
-	require.NoError(t, retryCommand(t, func(ctx context.Context) error { return node.CommitSupersession(ctx, nil) }))
+	require.NoError(t, retryCommand(t, func(ctx context.Context) error { return node.commit(ctx, machine.EncodeCancelableFence(testRealmName)) }))
 	planCancel := func(ctx context.Context) error {
 		_, err := node.Promote(ctx, api.PromoteRequest{Cancel: true, DryRun: true}, nil)
 		return err
@@ -36,7 +37,7 @@ func TestNodeWithoutAMajorityOffersNoCancel(t *testing.T) {
 
 func TestCancelAndDecisionOfAPlannedSwitchExcludeEachOther(t *testing.T) {
 	primary := machinetest.NewRealm(t, testRealmName, 1)
-	fence, cancel, decision := machine.EncodeSupersession(testRealmName, nil), machine.EncodeHandoverCancel(), machine.EncodeHandoverDecision(primary.View().Position())
+	fence, cancel, decision := machine.EncodeCancelableFence(testRealmName), machine.EncodeHandoverCancel(), machine.EncodeHandoverDecision(primary.View().Position())
 	require.ErrorContains(t, primary.Commit(fence, cancel, decision)[2].Err, "has been canceled")
 	require.NoError(t, primary.Commit(fence, decision, fence)[1].Err)
 	require.ErrorContains(t, primary.Commit(cancel)[0].Err, "the standby may already serve")
@@ -48,4 +49,14 @@ func TestStandbyIsNotPromotedWithoutTheDecisionOfItsPrimary(t *testing.T) {
 		require.ErrorIs(t, decideHandover(t.Context(), primary, machine.RoleChange{Handover: &machine.Handover{}}), primary.decisionErr)
 		require.NoError(t, decideHandover(t.Context(), primary, machine.RoleChange{}), "format version 3 has no cancel")
 	})
+}
+
+func TestFenceOfAStandbyThatAsksForNoDecisionCannotBeCanceled(t *testing.T) {
+	t.Parallel()
+	node := startNodes(t, 1, nil).nodes[0]
+	waitUntil(t, "the realm has the newest format", func() bool { return node.FormatVersion() == format.Newest })
+	require.NoError(t, retryCommand(t, func(ctx context.Context) error { return node.CommitHandoverFence(ctx, format.V4) }))
+	require.NoError(t, node.View().CheckHandoverCancel())
+	require.NoError(t, retryCommand(t, func(ctx context.Context) error { return node.CommitHandoverFence(ctx, format.V3) }))
+	require.ErrorContains(t, node.View().CheckHandoverCancel(), "the standby may already serve")
 }

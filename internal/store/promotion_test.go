@@ -140,7 +140,7 @@ func TestPromotionThatBeginsAsAPlannedSwitchFailsIfTheLinkDoes(t *testing.T) {
 
 func TestCancelEndsOnlyAnIncompleteSwitch(t *testing.T) {
 	node := startNodes(t, 1, func(config *Config) { config.Roles = Roles{Primary: testRealmName, Standby: "standby"} }).nodes[0]
-	require.NoError(t, retryCommand(t, func(ctx context.Context) error { return node.CommitSupersession(ctx, nil) }))
+	require.NoError(t, retryCommand(t, func(ctx context.Context) error { return node.commit(ctx, machine.EncodeCancelableFence(testRealmName)) }))
 	require.NoError(t, retryCommand(t, func(ctx context.Context) error {
 		_, err := node.Promote(ctx, api.PromoteRequest{Cancel: true, DryRun: true}, nil)
 		return err
@@ -168,4 +168,16 @@ func TestStandbyRefusesACancel(t *testing.T) {
 func TestStandbyRefusesARetirement(t *testing.T) {
 	_, err := startStandbyNode(t).RetireRealm(t.Context(), api.RetireRequest{Realm: "primary"})
 	require.ErrorContains(t, err, "send the request to realm")
+}
+
+func TestStaleReadOfACurrentNodeWithAStandbyReportsALostCursor(t *testing.T) {
+	t.Parallel()
+	node := startNodes(t, 1, func(config *Config) { config.Roles = Roles{Primary: testRealmName, Standby: "standby"} }).nodes[0]
+	request := api.ReadEventsRequest{Realm: testRealmName, After: 1 << 45, Stale: true}
+	_, err := node.View().ReadEvents(api.ReadEventsRequest{Realm: request.Realm, After: request.After, Stale: true, Limit: 1})
+	require.True(t, machine.IsUndecided(err), err)
+	waitUntil(t, "the majority has confirmed the loss", func() bool {
+		_, err := node.ReadEvents(t.Context(), request)
+		return api.CodeOf(err) == api.CodeFailedPrecondition
+	})
 }

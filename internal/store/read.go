@@ -61,7 +61,8 @@ func (s *Store) ReadStream(ctx context.Context, request api.ReadStreamRequest) (
 		request.History = page.History
 		return len(page.Events) > 0 || page.Sealed, nil
 	})
-	return page, err
+	request.Stale, request.Wait, request.Limit = false, false, 1
+	return page, confirmLoss(ctx, err, s.ReadStream, request)
 }
 
 // ReadEvents implements api.Store, except that the page has no Mirror.
@@ -96,7 +97,8 @@ func (s *Store) ReadEvents(ctx context.Context, request api.ReadEventsRequest) (
 		request.Advance(page)
 		return len(page.Events) > 0 || !page.End || isOverdue && page.Cursor != after, nil
 	})
-	return page, err
+	request.Stale, request.Wait, request.Limit = false, false, 1
+	return page, confirmLoss(ctx, err, s.ReadEvents, request)
 }
 
 // readEventPage schedules a client's long page as background work if it is far from the end of its replay.
@@ -219,7 +221,7 @@ func (s *Store) runRead(ctx context.Context, plan readPlan, attempt readAttempt)
 	}
 	// The orchestrator keeps building from a shorter mirror, and a waiting read claims no end.
 	if err == nil && plan.streamPrefix != nil && !plan.isStale && plan.interval == 0 && budget.ClientFrom(ctx) != nil {
-		err = s.machine.View().CheckRefilled(*plan.streamPrefix)
+		err = s.machine.View().CheckRefilled(*plan.streamPrefix, s.findPrimaryEnd)
 	}
 	if err == nil && plan.interval > 0 {
 		err = s.repeatRead(ctx, plan, attempt)

@@ -202,19 +202,29 @@ func TestRecoveryKeepsTheIntactAppendsOfADamagedWAL(t *testing.T) {
 	require.Contains(t, ids, "last")
 }
 
-func TestRecoveryKeepsThePriorityMarksOfItsSurvivor(t *testing.T) {
+func TestRecoveryKeepsThePriorityMarksWhoseBatchesItsSurvivorHas(t *testing.T) {
 	t.Parallel()
-	realm, site := startNodes(t, 3, nil), machinetest.NewRealm(t, "site", 10)
-	mirrorOrigin(site, realm.nodes...)
-	site.AppendEvents("early", 5)
-	update := priority.Update{Mark: priority.Mark{Key: "site", Prefixes: priority.Prefixes{"site/"}, Head: priority.BatchID{1}, End: site.ReadMark(16)}}
-	require.NoError(t, realm.nodes[0].CommitPriorityUpdate(t.Context(), update))
+	realm := startNodes(t, 3, nil)
+	for _, name := range []string{"kept", "lost"} {
+		site := machinetest.NewRealm(t, name, 10)
+		mirrorOrigin(site, realm.nodes...)
+		site.AppendEvents("early", 5)
+		mark := priority.Mark{Key: name, Prefixes: priority.Prefixes{name + "/"}, Head: priority.BatchID{1}, End: site.ReadMark(16)}
+		require.NoError(t, retryCommand(t, func(ctx context.Context) error {
+			return realm.nodes[0].CommitPriorityUpdate(ctx, priority.Update{Mark: mark})
+		}))
+	}
 	realm.nodes[0].appendEvent("hq/orders", "last")
 	realm.waitUntilEqual()
 	realm.shutDownAll()
 	realm.keepOnlySurvivor()
-	_, err := realm.recoverRealm(api.RecoverRequest{}, findNoCopies)
+	survivor := realm.nodes[0]
+	_, err := realm.recoverRealm(api.RecoverRequest{}, func(ctx context.Context, search CopySearch) ([]api.LogCopy, error) {
+		survivor.priority.cache.Add(&priority.Batch{ID: priority.BatchID{1}, Key: "kept", After: 11, Last: 16})
+		return findNoCopies(ctx, search)
+	})
 	require.NoError(t, err)
-	waitUntil(t, "the recovery is applied", func() bool { return realm.nodes[0].machine.View().Position() > 0 })
-	require.EqualValues(t, 16, realm.nodes[0].machine.View().FindPriorityEnd("site"))
+	waitUntil(t, "the recovery is applied", func() bool { return survivor.View().Position() > 0 })
+	require.EqualValues(t, 16, survivor.View().FindPriorityEnd("kept"))
+	require.Zero(t, survivor.View().FindPriorityEnd("lost"), "its streams would be unavailable until the site returns")
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/event"
@@ -14,6 +15,9 @@ import (
 
 // A node that lags may lack a history, an acceptance of bare versions or a format version that its realm has committed.
 // So a final refusal for one of those reasons needs a read barrier, and without one the answer is api.CodeUnavailable.
+
+// lossConfirmationTimeout bounds the wait of a stale read for a majority.
+const lossConfirmationTimeout = time.Second
 
 func checkAgainstView(view *machine.View, appends []api.StreamAppend) error {
 	return cmp.Or(view.CheckExpectedHistories(appends), view.CheckAppendFormat(appends))
@@ -50,6 +54,19 @@ func (s *Store) confirmRefusal(appends []api.StreamAppend, done api.AppendCallba
 		err = api.Errorf(api.CodeUnavailable, "node %s was behind its realm when it checked the append; nothing was appended, so repeat it", s.config.Node)
 	}
 	done(nil, api.AsError(err, api.CodeUnavailable))
+}
+
+// confirmLoss returns err, unless that is the undecided answer of a stale read, and its linearizable form request gets a final refusal in time.
+func confirmLoss[Request, Page any](ctx context.Context, err error, read func(context.Context, Request) (Page, error), request Request) error {
+	if !machine.IsUndecided(err) {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, lossConfirmationTimeout)
+	defer cancel()
+	if _, refusal := read(ctx, request); api.CodeOf(refusal) == api.CodeFailedPrecondition {
+		return refusal
+	}
+	return err
 }
 
 // ConfirmFormatVersion is FormatVersion, but returns a version below required only if that is the current one.

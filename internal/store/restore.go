@@ -15,6 +15,7 @@ import (
 	"github.com/kolvana/realmlog/internal/consensus"
 	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/log/eventlog"
+	"github.com/kolvana/realmlog/internal/priority"
 	"github.com/kolvana/realmlog/internal/store/backup"
 	"github.com/kolvana/realmlog/internal/store/machine"
 	"github.com/kolvana/realmlog/internal/store/restoreplan"
@@ -94,6 +95,10 @@ func (s *Store) runRestore(ctx context.Context, planned *plannedRestore, search 
 		if err = s.extendFromSurvivors(ctx, staging, recovery.survivors); err == nil {
 			err = s.shortenUnsuppliedMirrors(ctx, planned, staging, copies)
 		}
+		staging.KeepPriorityMarks(recovery.salvage, func(mark priority.Mark, after api.Position) bool {
+			_, isComplete := s.priority.cache.LoadChain(mark, after)
+			return isComplete || len(recovery.survivors) > 1 && s.FetchPriorityChain(mark, after) == nil
+		})
 	}
 	if err == nil {
 		err = staging.AddUncommittedEvents(planned.uncommitted)

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/store/machine"
 )
 
@@ -16,6 +17,14 @@ func (s *Store) CommitPromotion(ctx context.Context, origin string, promotion ma
 // CommitSupersession fences the realm, and returns once this node has applied that. The parameter successor is as in machine.Supersession.
 func (s *Store) CommitSupersession(ctx context.Context, successor Lineage) error {
 	return s.commit(ctx, machine.EncodeSupersession(s.config.Realm, successor))
+}
+
+// CommitHandoverFence fences the realm for the planned switch of a standby whose link has linkFormat.
+func (s *Store) CommitHandoverFence(ctx context.Context, linkFormat format.Version) error {
+	if min(linkFormat, s.FormatVersion()) < format.V4 {
+		return s.CommitSupersession(ctx, nil)
+	}
+	return s.commit(ctx, machine.EncodeCancelableFence(s.config.Realm))
 }
 
 // CommitHandoverDecision permits the standby to commit the planned switch that has fenced this realm at finalPosition, unless it was canceled.

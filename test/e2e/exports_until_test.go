@@ -48,3 +48,23 @@ func TestReplaysWithRisingUntilPrintEachEventOfALateExportOnce(t *testing.T) {
 		require.NotContains(t, token, "~", "the token is an ordinary one again")
 	}
 }
+
+func TestTokenWithPrintedRangesReportsTheirLoss(t *testing.T) {
+	local := startExportFleet(t, harness.Options{Shape: harness.Shape{Sites: 1, Nodes: 1, HQNodes: 1}, HQExports: []string{"hq/data/prices"}})
+	path := local.createBackup("hq")
+	local.appendIDs("hq", "hq/data/plans", "plan-1")
+	local.appendIDs("hq", "hq/data/prices", "price-1")
+	local.requireExported("site-01", "hq/data/prices")
+	local.restartWithExports(newSiteExports("hq/data/"), "hq-1")
+	local.requireExported("site-01", "hq/data/plans")
+	until := requireAnswer(t, local.NewClient("hq").ReadStream, api.ReadStreamRequest{Stream: "hq/data/prices"}).Events[0].Time
+	first := local.RunCommand("site-01", "replay", "--stream-prefix=hq/data/", "--until", until.Format(time.RFC3339Nano))
+	match := regexp.MustCompile(`resume with --token (\S+~\S+)`).FindStringSubmatch(first.Stderr)
+	require.NotNil(t, match, first.Stderr)
+
+	local.replaceAllDisks("hq")
+	local.runRestore("hq", path, "--ignore-copies", "*", "--yes")
+	local.WaitForStatus("site-01-1", reportsFork)
+	local.requireSuccess("site-01", "fork", "resolve", "hq", "--yes")
+	local.requireFailure("discard what was derived", "site-01", "replay", "--stream-prefix=hq/data/", "--token", match[1])
+}

@@ -275,6 +275,8 @@ func (b *batch) evaluateCommand(command []byte, result *outcome) error {
 		b.applySupersession(reader.Text(), ReadLineage(reader))
 	case commandHandoverCancel:
 		result.refusal = b.applyHandoverCancel()
+	case commandCancelableFence:
+		b.applyCancelableFence(reader.Text())
 	case commandHandoverDecision:
 		result.refusal = b.applyHandoverDecision(api.Position(reader.Uvarint()))
 	case commandRoleChange, commandHandover:

@@ -41,6 +41,7 @@ const (
 	commandHandover
 	commandHandoverCancel
 	commandHandoverDecision
+	commandCancelableFence
 )
 
 func isAppendCommand(command []byte) bool {

@@ -54,7 +54,7 @@ func (c *cursorEncoding) decodeAfter(v *View, request *api.ReadEventsRequest, to
 	}
 	hasOpenFork := func(h *History) bool { return !h.IsArchive() && (h.Fork != "" || !h.hasDiverged()) }
 	if request.Stale && (v.canBePromoted(request.Realm) || slices.ContainsFunc(v.state.histories, hasOpenFork)) {
-		return 0, nil, api.Errorf(api.CodeUnavailable, "cursor %d may follow a resolved fork or a promotion that this node has not applied yet; a linearizable read tells whether it is valid", request.After)
+		return 0, nil, api.Errorf(api.CodeUnavailable, "cursor %d may follow a resolved fork or a promotion that this node has not applied yet%s", request.After, undecidedHint)
 	}
 	refusal := api.Errorf(api.CodeFailedPrecondition, "cursor %d belongs to another history, or is past the end of this one: realm %q may have been restored or founded again; "+
 		"resume with the token of its page, or discard the events read after cursor %d and read again from there",

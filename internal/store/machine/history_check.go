@@ -3,6 +3,7 @@ package machine
 import (
 	"cmp"
 	"fmt"
+	"strings"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/log/history"
@@ -87,6 +88,13 @@ func (s sharedPrefix) newLostError(subject string, last api.Position) *api.Error
 	return newLostError(cause, api.LostRange{Realm: s.realm, First: s.end + 1, Last: last, Archive: s.archive})
 }
 
+const undecidedHint = "; a linearizable read tells whether it is lost"
+
+// IsUndecided reports whether a stale read has failed with err only because this node may lag.
+func IsUndecided(err error) bool {
+	return api.CodeOf(err) == api.CodeUnavailable && strings.HasSuffix(err.Error(), undecidedHint)
+}
+
 // checkDecided returns an error if the history of shared is unknown in the log name, but may be a later one.
 // That holds for a promotion that a mirror has yet to receive. In a stale read, another node may also have it from a resolved fork.
 func (v *View) checkDecided(shared sharedPrefix, name string, isStale bool) error {
@@ -96,7 +104,7 @@ func (v *View) checkDecided(shared sharedPrefix, name string, isStale bool) erro
 	case origin.Promotion.Lineage.Contains(shared.history) && !shared.isAbsentAtOrigin:
 		return api.Errorf(api.CodeUnavailable, "the mirror of realm %q has yet to receive history %s of its promotion; repeat the request", shared.realm, shared.history)
 	case isStale && (shared.canGrow || v.canBePromoted(name)):
-		return api.Errorf(api.CodeUnavailable, "this node does not have history %s of realm %q yet; a linearizable read tells whether it is lost", shared.history, shared.realm)
+		return api.Errorf(api.CodeUnavailable, "this node does not have history %s of realm %q yet%s", shared.history, shared.realm, undecidedHint)
 	}
 	return nil
 }

@@ -11,7 +11,7 @@ import (
 // No node can copy a deleted prefix, so a mirror starts again at position 1 after a fork below its floor, and after a demotion
 // of a realm that has deleted events. Until it has the shared events again, a read would lack events that it had before and that are not lost.
 
-// droppedLog is a log that the nodes have served before a demotion. The new primary has it up to sharedEnd, or will receive that from its origin.
+// droppedLog is a log that the nodes have served before a demotion. The new primary shares at most its events up to sharedEnd.
 type droppedLog struct {
 	realm     string
 	sharedEnd api.Position
@@ -47,11 +47,16 @@ func (v *View) hasReplacedMirrors(cache *readCache) bool {
 }
 
 // CheckRefilled refuses a read of the streams with prefix while it would lack such events. The realm of prefix may be a pattern.
-func (v *View) CheckRefilled(prefix string) (err error) {
+// The parameter findPrimaryEnd is only called at a standby, and returns the end of a log at its primary, or history.Unbounded if that is unknown.
+func (v *View) CheckRefilled(prefix string, findPrimaryEnd func(origin string) api.Position) (err error) {
 	filter := api.Filter{StreamPrefix: prefix}
 	for _, dropped := range v.state.role.droppedLogs {
-		if origin, _ := v.Origin(dropped.realm); origin.Watermark.Position < dropped.sharedEnd && filter.SelectsRealm(dropped.realm) {
-			return newRefillError("a promotion", dropped.realm, origin.Watermark.Position, dropped.sharedEnd)
+		origin, _ := v.Origin(dropped.realm)
+		if origin.Number > 0 || origin.Watermark.Position >= dropped.sharedEnd || !filter.SelectsRealm(dropped.realm) {
+			continue
+		}
+		if sharedEnd := min(dropped.sharedEnd, findPrimaryEnd(dropped.realm)); origin.Watermark.Position < sharedEnd {
+			return newRefillError("a promotion", dropped.realm, origin.Watermark.Position, sharedEnd)
 		}
 	}
 	if realm, _, hasName := strings.Cut(prefix, "/"); hasName && api.ValidateRealm(realm) == nil {

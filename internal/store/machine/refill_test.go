@@ -7,9 +7,12 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/vfs"
+	"github.com/kolvana/realmlog/internal/log/history"
 	"github.com/kolvana/realmlog/internal/store/machine"
 	"github.com/kolvana/realmlog/internal/store/machine/machinetest"
 )
+
+func findUnknownEnd(string) api.Position { return history.Unbounded }
 
 func TestMirrorThatRestartsBelowItsFloorIsUnavailableUntilItHasTheSharedEvents(t *testing.T) {
 	node, origin := openSmallFiles(t, nil, nil), machinetest.NewRealm(t, "hq", 100)
@@ -25,13 +28,13 @@ func TestMirrorThatRestartsBelowItsFloorIsUnavailableUntilItHasTheSharedEvents(t
 
 	node.Mirror(restored, 100)
 	for _, prefix := range []string{"", "h", "hq/a", "h*/a"} {
-		require.Equal(t, api.CodeUnavailable, api.CodeOf(node.View().CheckRefilled(prefix)), prefix)
+		require.Equal(t, api.CodeUnavailable, api.CodeOf(node.View().CheckRefilled(prefix, findUnknownEnd)), prefix)
 	}
 	for _, prefix := range []string{"site/a", "site", "hq-fork-1/a"} {
-		require.NoError(t, node.View().CheckRefilled(prefix), prefix)
+		require.NoError(t, node.View().CheckRefilled(prefix, findUnknownEnd), prefix)
 	}
 	node.Mirror(restored, 101)
-	require.NoError(t, node.View().CheckRefilled(""))
+	require.NoError(t, node.View().CheckRefilled("", findUnknownEnd))
 }
 
 // demoteAfterDeletion returns a standby without logs, and its primary. That lacks the last 10 of the standby's 2,011 earlier own events.
@@ -52,13 +55,16 @@ func TestDemotedRealmIsUnavailableUntilItHasItsDroppedEventsAgain(t *testing.T) 
 	standby, successor := demoteAfterDeletion(t, site)
 	standby.Mirror(successor, 2000)
 	for _, prefix := range []string{"", "hq/a", "site/a"} {
-		require.Equal(t, api.CodeUnavailable, api.CodeOf(standby.View().CheckRefilled(prefix)), prefix)
+		require.Equal(t, api.CodeUnavailable, api.CodeOf(standby.View().CheckRefilled(prefix, findUnknownEnd)), prefix)
 	}
-	require.NoError(t, standby.View().CheckRefilled("other/a"))
+	require.NoError(t, standby.View().CheckRefilled("other/a", findUnknownEnd))
 	standby.Mirror(successor, 2001)
-	require.NoError(t, standby.View().CheckRefilled("hq/a"))
+	require.NoError(t, standby.View().CheckRefilled("hq/a", findUnknownEnd))
+	standby.Mirror(site, 5)
+	require.Error(t, standby.View().CheckRefilled("", func(string) api.Position { return 6 }))
+	require.NoError(t, standby.View().CheckRefilled("", func(string) api.Position { return 5 }), "the promotion has lost the later events of the site")
 	standby.Mirror(site, site.View().Position())
-	require.NoError(t, standby.View().CheckRefilled(""))
+	require.NoError(t, standby.View().CheckRefilled("", findUnknownEnd))
 }
 
 func TestDemotedRealmRefusesTheCursorOfADroppedEventThatWasLost(t *testing.T) {

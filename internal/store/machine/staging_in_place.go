@@ -7,6 +7,7 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/bincodec"
 	"github.com/kolvana/realmlog/internal/base/vfs"
+	"github.com/kolvana/realmlog/internal/priority"
 )
 
 // StartStagingInPlace is StartStaging for the manifest of this node's own last state. It removes nothing: mirrors
@@ -30,14 +31,28 @@ func (m *Machine) StartStagingInPlace(manifest Manifest) (*Staging, error) {
 	})
 }
 
-// ContinueRole makes the new Raft group serve the same role and priority events as the one that has written previous.
+// ContinueRole makes the new Raft group serve the same role as the one that has written previous.
 func (s *Staging) ContinueRole(previous Manifest) {
 	role := previous.state.role
 	// The index follows that of ResetRoleIndex, and precedes every entry.
 	s.manifest.state.role = roleState{
 		epoch: role.epoch, clearedEpoch: role.clearedEpoch, droppedLogs: role.droppedLogs, appliedIndex: 1, isDemoted: role.isDemoted, isRecoveredInPlace: s.isInPlace,
 	}
-	s.survivingMarks = previous.state.priorityMarks
+}
+
+// KeepPriorityMarks keeps the marks of previous for which hasChain reports that a survivor has the batches beyond the staged mirror.
+func (s *Staging) KeepPriorityMarks(previous Manifest, hasChain func(mark priority.Mark, after api.Position) bool) {
+	watermarks := map[string]api.Position{}
+	for _, mirrored := range s.manifest.state.histories {
+		watermarks[mirrored.Name] = mirrored.Watermark.Position
+	}
+	var kept []priority.Update
+	for mark := range previous.state.priorityMarks.All() {
+		if hasChain(mark, watermarks[priority.ExtractOrigin(mark.Key)]) {
+			kept = append(kept, priority.Update{Mark: mark})
+		}
+	}
+	s.survivingMarks = previous.state.priorityMarks.RemoveMarks().Apply(kept)
 }
 
 // ResetRoleIndex prepares directory for a new Raft group, in which the index of the last role change has no meaning.

@@ -104,8 +104,9 @@ func (b *batch) applyPromotion(origin string, generation uint64, promotion Promo
 type Supersession struct {
 	// Successor is the lineage of the other data centre. It is empty from the handover of a planned switch until the promotion is known.
 	Successor Lineage
-	// IsDecided permits the standby to commit a planned switch. A cancel excludes that, and the reverse, so only one data centre continues the history.
-	IsDecided bool
+	// IsCancelable is true while the standby needs a decision before it commits its planned switch, which one before format.V4 never does.
+	// A cancel excludes that decision, and the reverse, so only one data centre continues the history.
+	IsCancelable bool
 }
 
 // Supersession returns the fence of the realm, if it has one.
@@ -144,8 +145,19 @@ func EncodeSupersession(realm string, successor Lineage) []byte {
 
 // applySupersession ignores a command that was proposed while the nodes served another realm.
 func (b *batch) applySupersession(realm string, successor Lineage) {
-	if known := b.state.supersession; realm == b.realm && (known == nil || len(known.Successor) == 0 && len(successor) > 0) {
+	if known := b.state.supersession; realm == b.realm && (known == nil || len(known.Successor) == 0) {
 		b.state.supersession = &Supersession{Successor: successor}
+	}
+}
+
+// EncodeCancelableFence is EncodeSupersession without a successor, for a standby that will ask for a decision. It needs format.V4.
+func EncodeCancelableFence(realm string) []byte {
+	return bincodec.AppendBytes([]byte{commandCancelableFence}, realm)
+}
+
+func (b *batch) applyCancelableFence(realm string) {
+	if realm == b.realm && b.state.supersession == nil {
+		b.state.supersession = &Supersession{IsCancelable: true}
 	}
 }
 
@@ -164,7 +176,7 @@ func (s *state) checkHandoverCancel(realm string) error {
 	switch known := s.supersession; {
 	case known != nil && len(known.Successor) > 0:
 		return api.Errorf(api.CodeFailedPrecondition, "the other data centre serves realm %q, so this one stays fenced", realm)
-	case known != nil && known.IsDecided:
+	case known != nil && !known.IsCancelable:
 		return api.Errorf(api.CodeFailedPrecondition, "the standby may already serve realm %q, so this data centre stays fenced; repeat `realmlog promote` there, "+
 			"or if its disks are lost, back up this data centre and restore it", realm)
 	}
@@ -179,7 +191,7 @@ func (b *batch) applyHandoverCancel() error {
 	return err
 }
 
-// EncodeHandoverDecision returns the command that sets Supersession.IsDecided if the realm is fenced at finalPosition. It needs format.V4.
+// EncodeHandoverDecision returns the command that clears Supersession.IsCancelable if the realm is fenced at finalPosition. It needs format.V4.
 func EncodeHandoverDecision(finalPosition api.Position) []byte {
 	return binary.AppendUvarint([]byte{commandHandoverDecision}, uint64(finalPosition))
 }
@@ -189,7 +201,7 @@ func (b *batch) applyHandoverDecision(finalPosition api.Position) error {
 	if known == nil || len(known.Successor) > 0 || b.state.ownEnd != finalPosition {
 		return api.Errorf(api.CodeFailedPrecondition, "the planned switch of realm %q at position %d has been canceled", b.realm, finalPosition)
 	}
-	b.state.supersession = &Supersession{IsDecided: true}
+	b.state.supersession = &Supersession{}
 	return nil
 }
 
@@ -208,10 +220,9 @@ func (s *Supersession) encode() []byte {
 	if s == nil {
 		return nil
 	}
-	isUndecided := !s.IsDecided
-	return s.Successor.Append(bincodec.AppendBool(nil, isUndecided))
+	return s.Successor.Append(bincodec.AppendBool(nil, !s.IsCancelable))
 }
 
 func readSupersession(reader *bincodec.Reader) *Supersession {
-	return &Supersession{IsDecided: !reader.Bool(), Successor: ReadLineage(reader)}
+	return &Supersession{IsCancelable: !reader.Bool(), Successor: ReadLineage(reader)}
 }
