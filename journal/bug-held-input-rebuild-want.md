@@ -8,4 +8,6 @@
 
 **Fix.** It names its run, and both end if no other want is left. While it waits for the input, it leaves a late event to the `rebuild_delay`.
 
-**Tests.** `TestRunThatReadsAHeldInstanceEndsWithItsLastWant` and `TestPartitionThatReadsAHeldInstanceKeepsItsRebuildDelay`.
+A reviewer found that the want of a failed attempt kept the next one alive. It now ends with its attempt.
+
+**Tests.** `TestLaterAttemptThatReadsAHeldInstanceEndsWithItsLastWant`, `TestRunThatReadsAHeldInstanceEndsWithItsLastWant` and `TestPartitionThatReadsAHeldInstanceKeepsItsRebuildDelay`.

@@ -13,6 +13,9 @@
 **Cost.** A want no longer fills a gap of such days; a backfill does.
 
 **Two further forms,** from another tester. The search examined only the first partition of a template, and missed `{weather,soil}/{day-1}`. It now examines each.
-It also ended at a job that the realm does not know, such as one of headquarters with default exports. No search can see through that, so each request now carries a key for every optional input on its path, also past an omitted one.
+It also ended at a job that the realm does not know, such as one of headquarters with default exports. No search can see through that, so each request now carries a key for every such optional input on its path, also past an omitted one.
 A partition does not request an input whose key is there. That builds one predecessor. The ancestors of a want could not serve: other sites see them redacted, so the chain would end only after one day per site.
 The tests are `TestOptionalPredecessorInAListIsNotRequested` and `TestOptionalPredecessorBehindAHiddenJobIsRequestedOnce`. An owner of the previous release drops the keys.
+
+**A regression.** The first key stood for any use of a template. A reviewer found a finite path with one job twice, whose input was then never requested.
+Now only a template that leads to an unknown job has a key, and the key includes the partition's values without their digits. The test is `TestOptionalInputIsRequestedIfItsJobOccursTwiceOnAFinitePath`.

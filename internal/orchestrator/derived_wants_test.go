@@ -184,3 +184,26 @@ func TestCancelOfAFailedBackfillEndsItsRepetitions(t *testing.T) {
 		}
 	}
 }
+
+func TestOptionalInputIsRequestedIfItsJobOccursTwiceOnAFinitePath(t *testing.T) {
+	for name, test := range map[string]struct{ rawRealm, first, second string }{
+		"known jobs": {"site", "2", "1"},
+		"hidden job": {"hq", "merged", "base"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithHeadquarters(t, func(t *testing.T, hq, site *testRealm, _ *atomic.Bool) {
+				store := &hidingStore{Store: site.store, stream: "hq/build/job/merged"}
+				store.isHidden.Store(true)
+				site.settings.Store, site.settings.TrustedRealms = store, nil
+				site.restartNode()
+				clean, merged, base := newJob("clean/{name}"), newJob("raw/"+test.first, "@site/clean/"+test.second), newJob("raw/"+test.second)
+				clean.OptionalInputs, clean.OptionalAfter = []string{"@" + test.rawRealm + "/raw/{name}"}, api.Duration(time.Hour)
+				merged.Name = "merged"
+				site.applyJobs(clean)
+				map[string]*testRealm{"site": site, "hq": hq}[test.rawRealm].applyJobs(merged, base)
+				site.buildWithin("site/clean/"+test.first, time.Minute)
+				require.Len(t, site.getPartition("site/clean/"+test.second).Inputs, 1)
+			})
+		})
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
 
 func newOptionalForecastJob() api.Job {
@@ -181,4 +182,27 @@ func TestPartitionThatReadsAHeldInstanceKeepsItsRebuildDelay(t *testing.T) {
 		site.requireIdle()
 		site.requireInputRun("site/estimate", latest)
 	})
+}
+
+func TestLaterAttemptThatReadsAHeldInstanceEndsWithItsLastWant(t *testing.T) {
+	for name, cancelDelay := range map[string]time.Duration{"during its retry delay": 1100 * time.Millisecond, "during its run": time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			runWithUplink(t, func(t *testing.T, fleet *uplinkFleet, _, site *testRealm) {
+				fleet.cutOffWithSuccessorInTransit()
+				site.setBehavior(func(run *model.RunScheduled) (time.Duration, model.RunOutcome) {
+					if run.Attempt == 1 {
+						return failRun(run)
+					}
+					return time.Hour, success
+				})
+				id := site.createWant("site/forecast/1")
+				for site.countLiveRuns() == 0 {
+					advanceTime(10 * time.Millisecond)
+				}
+				advanceTime(cancelDelay)
+				call(t, site.CancelWant, api.CancelRequest{ID: id})
+				site.requireIdle()
+			})
+		})
+	}
 }

@@ -7,13 +7,20 @@ import (
 
 // FindPredecessors returns, for each optional input that leads back to the job through an offset, the partition at which it does.
 // For "soil/{day-1}" that is the input itself. The predecessor has such an input too, so building it need not end.
-func (s InputScope) FindPredecessors() (predecessors map[string]string, _ error) {
+// It also returns the templates that lead to another realm's partition whose job is unknown, and so may lead back.
+func (s InputScope) FindPredecessors() (predecessors map[string]string, undecided []string, _ error) {
 	predecessors = make(map[string]string)
 	for _, template := range s.Job.OptionalInputs {
 		// The search visits each job once, which shows whether each input needs its own.
-		if first, err := s.searchTemplate(template, inputSearch{s.Job, false, make(map[inputVisit]bool)}); err != nil {
-			return nil, err
-		} else if first == "" {
+		search := inputSearch{s.Job, false, make(map[inputVisit]bool)}
+		first, err := s.searchTemplate(template, search)
+		if err != nil {
+			return nil, nil, err
+		}
+		if search.isVisited[unknownJobVisit] {
+			undecided = append(undecided, template)
+		}
+		if first == "" {
 			continue
 		}
 		inputs, err := s.ExpandInputs([]string{template})
@@ -21,10 +28,10 @@ func (s InputScope) FindPredecessors() (predecessors map[string]string, _ error)
 			predecessors[inputs[index]], err = s.searchPartition(inputs[index], inputSearch{s.Job, hasOffset(template), make(map[inputVisit]bool)})
 		}
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
-	return predecessors, nil
+	return predecessors, undecided, nil
 }
 
 func hasOffset(template string) bool { return len(partition.ListShiftedVariables(template)) > 0 }
@@ -40,6 +47,9 @@ type inputVisit struct {
 	job       *Spec
 	hasOffset bool
 }
+
+// unknownJobVisit stands for the partitions of other realms whose job is unknown.
+var unknownJobVisit = inputVisit{}
 
 // searchTemplate is searchPartition for the partitions of template in its first realm.
 func (s InputScope) searchTemplate(template string, search inputSearch) (string, error) {
@@ -66,6 +76,9 @@ func (s InputScope) searchTemplate(template string, search inputSearch) (string,
 func (s InputScope) searchPartition(name string, search inputSearch) (string, error) {
 	job, err := s.findJob(name)
 	visit := inputVisit{job, search.hasOffset}
+	if job == nil && partition.Realm(name) != s.Realm {
+		search.isVisited[unknownJobVisit] = true
+	}
 	if job == nil || search.isVisited[visit] {
 		return "", err
 	}

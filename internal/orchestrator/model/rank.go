@@ -25,7 +25,7 @@ type Rank struct {
 	BackfillID string `json:"backfill_id,omitempty"`
 	// Ancestors end with the parent. In a want for another realm, which finds cycles with them, they start with the root's partition.
 	Ancestors []string `json:"ancestors,omitempty"`
-	// OptionalKeys has the Job.ComputeTemplateKey of each optional input on the path, also before an omitted one.
+	// OptionalKeys has the Resolution.OptionalKeys of the inputs on the path, also before an omitted one.
 	OptionalKeys []string `json:"optional_keys,omitempty"`
 	// OmittedCount and OmittedCrossings are what SetAncestors has removed from a long path.
 	OmittedCount     int `json:"omitted_count,omitempty"`

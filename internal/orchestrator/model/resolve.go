@@ -4,12 +4,15 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
+	"regexp"
 	"slices"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/orchestrator/jobspec"
 	"github.com/kolvana/realmlog/internal/orchestrator/partition"
 )
+
+var shiftedTextSyntax = regexp.MustCompile(`[-+0-9]`)
 
 // Resolution says what a partition needs in order to be built.
 type Resolution struct {
@@ -24,7 +27,7 @@ type Resolution struct {
 	MissingOptional, Omitted []string
 	// MissingPredecessors has, for a part of MissingOptional, the unbuilt partition of the same job that it is or needs.
 	MissingPredecessors map[string]string
-	// OptionalKeys has, for each of MissingOptional, the Job.ComputeTemplateKey of the template that names it.
+	// OptionalKeys has a Job.ComputeTemplateKey for each of MissingOptional that may lead back to the job through an unknown one.
 	OptionalKeys map[string]string
 	// Lost is the part of Missing whose record, if there was one, is in the lost prefix of a mirror.
 	Lost []string
@@ -105,19 +108,19 @@ func (r *Resolution) resolveInputs(readHead HeadReader, discoveredInputs []strin
 		}
 	}
 	if err == nil && len(r.MissingOptional) > 0 {
-		err = cmp.Or(r.findMissingPredecessors(readHead, scope), r.findOptionalKeys(scope))
+		err = r.findMissingPredecessors(readHead, scope)
 	}
 	return err
 }
 
-func (r *Resolution) findOptionalKeys(scope jobspec.InputScope) error {
-	r.OptionalKeys = make(map[string]string, len(r.MissingOptional))
-	for _, template := range r.Job.Info.OptionalInputs {
+func (r *Resolution) findOptionalKeys(scope jobspec.InputScope, templates []string) error {
+	r.OptionalKeys = make(map[string]string)
+	for _, template := range templates {
 		inputs, err := scope.ExpandInputs([]string{template})
 		if err != nil {
 			return err
 		}
-		key := r.Job.ComputeTemplateKey(template)
+		key := r.Job.ComputeTemplateKey(template, r.Parameters)
 		for _, input := range inputs {
 			if _, isMissing := slices.BinarySearch(r.MissingOptional, input); isMissing {
 				r.OptionalKeys[input] = key
@@ -127,15 +130,20 @@ func (r *Resolution) findOptionalKeys(scope jobspec.InputScope) error {
 	return nil
 }
 
-// ComputeTemplateKey returns a digest of one of the job's templates that is equal in each realm that has this definition.
+// ComputeTemplateKey returns a digest of one of the job's templates that is equal in each realm that has this definition,
+// and for all values that an offset can lead to: those differ only in their digits, and in the sign of a time zone.
 // It includes the time of the definition, so that another realm cannot confirm a guess of its names.
-func (j *Job) ComputeTemplateKey(template string) string {
-	digest := sha256.Sum256(Encode([]any{j.Info.Realm, j.Info.Name, j.Info.UpdatedAt.UnixMicro(), template}))
+func (j *Job) ComputeTemplateKey(template string, values map[string]string) string {
+	fixedText := shiftedTextSyntax.ReplaceAll(Encode(values), nil)
+	digest := sha256.Sum256(Encode([]any{j.Info.Realm, j.Info.Name, j.Info.UpdatedAt.UnixMicro(), template, fixedText}))
 	return hex.EncodeToString(digest[:8])
 }
 
 func (r *Resolution) findMissingPredecessors(readHead HeadReader, scope jobspec.InputScope) error {
-	predecessors, err := scope.FindPredecessors()
+	predecessors, undecided, err := scope.FindPredecessors()
+	if err == nil {
+		err = r.findOptionalKeys(scope, undecided)
+	}
 	r.MissingPredecessors = make(map[string]string)
 	for _, input := range r.MissingOptional {
 		if predecessor := predecessors[input]; predecessor != "" && err == nil {

@@ -35,7 +35,7 @@ type schedulerCore struct {
 	loggedTaintConflict string
 	followedRuns        followedRuns
 	// awaitedOutputs has, by local partition and then by input, the instances whose chunks its next run has waited for, oldest first.
-	awaitedOutputs map[string]map[string][]model.Input
+	awaitedOutputs map[string]map[string][]awaitedOutput
 	// publishedJobs has, by origin, the definitions for this realm in the last catalog that importJobs has read.
 	publishedJobs map[string]model.JobSet
 

@@ -15,6 +15,12 @@ import (
 // maxAwaitedInstances bounds the instances of one input in schedulerCore.awaitedOutputs.
 const maxAwaitedInstances = 16
 
+// awaitedOutput says that a run has waited for the chunks of Input until the State was at position.
+type awaitedOutput struct {
+	model.Input
+	position api.Position
+}
+
 // transit names an instance whose chunks the realm lacks, and a local partition that needs it.
 type transit struct {
 	consumer string
@@ -44,22 +50,32 @@ func (d *deliveryTracker) isOverdueTransit(consumer string, input model.Input) b
 // recordAwaitedOutput also keeps the fetch of the first awaited instance of that input running, which a later record would end.
 func (s *schedulerCore) recordAwaitedOutput(consumer string, input model.Input) {
 	if s.awaitedOutputs[consumer] == nil {
-		s.awaitedOutputs[consumer] = make(map[string][]model.Input)
+		s.awaitedOutputs[consumer] = make(map[string][]awaitedOutput)
 	}
 	awaited := s.awaitedOutputs[consumer][input.Partition]
 	if len(awaited) == 0 || awaited[len(awaited)-1].RunID != input.RunID {
-		awaited = append(awaited, input)
+		awaited = append(awaited, awaitedOutput{Input: input})
 	}
+	awaited[len(awaited)-1].position = s.state.Position
+	awaited = slices.DeleteFunc(awaited, func(earlier awaitedOutput) bool { return s.precedesWants(consumer, earlier) })
 	if len(awaited) > maxAwaitedInstances {
 		awaited = slices.Delete(awaited, 1, 2)
 	}
 	s.awaitedOutputs[consumer][input.Partition] = awaited
-	s.demandOutput(awaited[0])
+	s.demandOutput(awaited[0].Input)
 }
 
 // hasAwaitedOutput reports whether the realm holds an instance of input for which the next run of consumer has waited.
 func (s *schedulerCore) hasAwaitedOutput(consumer, input string) bool {
-	return slices.ContainsFunc(s.awaitedOutputs[consumer][input], func(awaited model.Input) bool { return !s.environment.LacksOutput(awaited) })
+	return slices.ContainsFunc(s.awaitedOutputs[consumer][input], func(awaited awaitedOutput) bool {
+		return !s.precedesWants(consumer, awaited) && !s.environment.LacksOutput(awaited.Input)
+	})
+}
+
+// precedesWants reports whether every want of consumer that has waited for awaited has ended.
+func (s *schedulerCore) precedesWants(consumer string, awaited awaitedOutput) bool {
+	target := s.state.Targets[consumer]
+	return !hasWants(target) || awaited.position < target.Wants[0].Position
 }
 
 // isOverdueOptionalInput reports whether consumer has wants whose optional_after has passed, and does not require input.

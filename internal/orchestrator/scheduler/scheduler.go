@@ -265,7 +265,7 @@ func (s *Scheduler) startParts(now time.Duration) {
 	core := s.schedulerCore
 	core.topology = model.Topology{}
 	core.nextPoll = 0
-	core.publishedJobs, core.awaitedOutputs = make(map[string]model.JobSet), make(map[string]map[string][]model.Input)
+	core.publishedJobs, core.awaitedOutputs = make(map[string]model.JobSet), make(map[string]map[string][]awaitedOutput)
 	s.lineage = newLineageTracker(core)
 	s.leases = &leaseScheduler{schedulerCore: core, renewals: &s.renewals, clockStart: now, needsScan: true}
 	s.ticks = &tickScheduler{schedulerCore: core, clock: &s.clock}

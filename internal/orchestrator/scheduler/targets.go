@@ -118,6 +118,18 @@ func hasUnwantedRun(target *model.Target) bool {
 	return target != nil && target.Run != nil && !slices.ContainsFunc(target.Wants, func(want *model.Want) bool { return want.PrecedingRunID != target.Run.ID })
 }
 
+// cancelRepetitionOfAttempt reports whether it has canceled the want that was to repeat the run of head, because that has left no result.
+// The next attempt has such a want of its own.
+func (s *wantScheduler) cancelRepetitionOfAttempt(target *model.Target, head model.PartitionHead) bool {
+	hasResult := head.State == api.PartitionBuilt || head.State == api.PartitionTainted || head.IsFinalFailure()
+	index := slices.IndexFunc(target.Wants, func(want *model.Want) bool { return want.PrecedingRunID != "" && want.PrecedingRunID == head.RunID })
+	if hasResult || index < 0 {
+		return false
+	}
+	cancelInputWants(s.addDecision(newPartitionKey(target.Wants[index].Partition)), target.Wants[index:index+1], "the run that it was to repeat has no result")
+	return true
+}
+
 // cancelUselessRun ends a run with an invalid input, or one whose partition stream an application has sealed.
 func (s *wantScheduler) cancelUselessRun(target *model.Target) error {
 	run := target.Run
@@ -225,7 +237,7 @@ func (s *wantScheduler) resolveTarget(v *vertex, target *model.Target) (*candida
 		s.unresolved[v.name] = true
 		return nil, err
 	}
-	if s.awaitsTaint(v.name, &status) {
+	if s.cancelRepetitionOfAttempt(target, status.Head) || s.awaitsTaint(v.name, &status) {
 		return nil, nil
 	}
 	if isEarly, err := s.awaitsTick(v.name, target); isEarly || err != nil {

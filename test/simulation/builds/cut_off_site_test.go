@@ -20,9 +20,9 @@ func TestCutOffSiteBuildsFromWhatItHolds(t *testing.T) {
 
 // In seed 207, a want has lost its stale flag because the cut ended during its run. In seed 2385, a want of an early tick
 // has failed on a hidden input, and was repeated before that tick was due. In seed 3622, a site has tainted an optional input.
-// In seed 8003265, a want has waited behind a rebuild that awaited an undelivered input.
+// In seed 8003265, a want has waited behind a rebuild that awaited an undelivered input. In seed 9301645, a run reads a held instance without a cut.
 func TestCutOffSiteSeedsThatHaveFailed(t *testing.T) {
-	for _, seed := range []uint64{207, 2385, 3622, 8003265} {
+	for _, seed := range []uint64{207, 2385, 3622, 8003265, 9301645} {
 		runFleet(t, seed, (*fleet).runWithFinalCut)
 	}
 }
@@ -75,7 +75,7 @@ func (r *realm) fetchOutputs() {
 			continue
 		}
 		if !r.hasFaults || r.DrawBool(0.02) || instance.scheduled.Replaces == nil && r.DrawBool(0.5) {
-			r.fetchedRunIDs[instance.id], r.lastFetchTime = true, r.Now()
+			r.fetchedRunIDs[instance.id], r.fetchTimes[instance.id], r.lastFetchTime = true, r.Now(), r.Now()
 		}
 	}
 }
@@ -94,7 +94,7 @@ func (r *realm) findHeldInstance(facts snapshot, name partitionName) *run {
 	return nil
 }
 
-// checkInputInstance verifies that started reads the latest instance that the realm holds, and an earlier one only in a cut.
+// checkInputInstance verifies that started reads the latest instance that the realm holds, and an earlier one only in a cut or after it has waited for that.
 func (r *realm) checkInputInstance(started, used *run) {
 	planned := started.planned
 	if !r.holdsOutput(used) {
@@ -106,7 +106,7 @@ func (r *realm) checkInputInstance(started, used *run) {
 	current := planned.findInstance(used.partition)
 	switch {
 	case current == used || !planned.hasRunFact(used, factRunSucceeded):
-	case !r.holdsOutput(current) && r.hasHadCut && r.findHeldInstance(planned, used.partition) == used:
+	case !r.holdsOutput(current) && (r.hasHadCut || r.hasAwaitedTransfer(started, used)) && r.findHeldInstance(planned, used.partition) == used:
 		r.counts["input/undelivered_successor"]++
 		started.hasHeldInput = true
 	case r.isActive(featureLargeOutputs) && r.hasHadCut && r.Now() < r.lastFetchTime+maxPollDelay:
@@ -114,6 +114,13 @@ func (r *realm) checkInputInstance(started, used *run) {
 	default:
 		r.reportViolation("run_replaced_input", "%s reads %s, but the current instance is %v", started, used, current)
 	}
+}
+
+// hasAwaitedTransfer reports whether the output of used has arrived after a want of started was created.
+func (r *realm) hasAwaitedTransfer(started, used *run) bool {
+	return slices.ContainsFunc(started.scheduled.WantIDs, func(id string) bool {
+		return r.wants[id] != nil && r.wants[id].createdAt <= r.fetchTimes[used.id]
+	})
 }
 
 // requireBuildsInACut cuts one link, and requires an outcome for each partition whose inputs its site holds or can build.

@@ -100,7 +100,7 @@ type run struct {
 	output        string
 	// hasRandomFailure is true if a repetition with the same inputs can succeed.
 	hasRandomFailure bool
-	// hasHeldInput is true if the run reads an instance whose successor had not arrived in a cut.
+	// hasHeldInput is true if the run reads an instance whose successor had not arrived.
 	hasHeldInput bool
 	// isCanceled is true once a client has asked for that.
 	isCanceled bool

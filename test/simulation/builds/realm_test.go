@@ -46,8 +46,9 @@ type realm struct {
 	restoreSerial int
 	// lastExportTime is when a partition of headquarters last became readable.
 	lastExportTime time.Duration
-	// fetchedRunIDs has the runs of headquarters whose chunks a site holds. The last of them arrived at lastFetchTime.
+	// fetchedRunIDs has the runs of headquarters whose chunks a site holds. They arrived at fetchTimes, and the last of them at lastFetchTime.
 	fetchedRunIDs map[string]bool
+	fetchTimes    map[string]time.Duration
 	lastFetchTime time.Duration
 
 	store     *store
@@ -200,7 +201,7 @@ func (r *realm) decideProposal(proposed *proposal, planned snapshot) appendAnswe
 func (r *realm) startNode() {
 	name, nonceCount, stateMachine := r.generateID("n"), 0, r.store.machine
 	if r.fetchedRunIDs == nil {
-		r.fetchedRunIDs = map[string]bool{}
+		r.fetchedRunIDs, r.fetchTimes = map[string]bool{}, map[string]time.Duration{}
 	}
 	var upstreams []string
 	if r.name != headquarters {
