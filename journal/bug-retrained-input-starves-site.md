@@ -8,8 +8,8 @@
 
 **Fix.** The scheduler remembers the instances for which a run has waited, and keeps fetching the first. Once it holds one, the later ones count as [undelivered](held-instances.md) for that run.
 
-A fetch without a waiting run had the same fault, by reading: each new record canceled it. It now ends first.
+**Undone.** Each new record also cancels a fetch for which no run waits. A change let that fetch end first. A reviewer showed that a large tainted model then kept its small successor from arriving before a cut.
 
-**Tests.** `TestInputThatIsRebuiltFasterThanItArrivesDelaysAWantOnce` and `TestRunningPrefetchOutlastsTheRecordOfASuccessor`.
+**Test.** `TestInputThatIsRebuiltFasterThanItArrivesDelaysAWantOnce`.
 
 **Cost.** Such a want says `stale`. A new leader waits for one more transfer.

@@ -67,3 +67,7 @@ Of 10,200 new seeds, three disagreed. One was a [bug](bug-old-version-fails-late
 - `TestRandomPipelinesAgreeWithTheOracle`, seed 7000460: 20 ms after a resolved fork, a run omits an optional input that is fresh, and requests it.
 
 Of 10,200 further seeds, four disagreed. Three were bugs and are fixed. In seed 8002304 of `TestRandomPipelinesAgreeWithTheOracle`, 50 ms after a resolved fork, a want has no flag although its instance omits an optional input that is built. Its [cause](bug-omitted-input-behind-mirror.md) was found later.
+
+Of 13,000 later seeds, 39 failed because the oracle allowed a held input only in a cut. It now also allows one whose transfer the run's want has awaited.
+Two were bugs, of [the audit](bug-audit-awaits-export-for-good.md) and of [the polls](bug-step-back-delays-polls.md). In seed 9201259 of `TestRandomPipelinesAgreeWithTheOracle`, a want fails by the failure of an input
+whose own input had been replaced during that run. The want is repeated once the input is built. That was not changed.

@@ -256,9 +256,7 @@ func (s *Store) startFetches(ctx context.Context, fetches *sync.WaitGroup, lacke
 	for _, state := range p.states {
 		state.isDeclared = false
 	}
-	isLacked := make(map[string]bool, len(lacked))
 	for _, known := range lacked {
-		isLacked[known.input.Partition] = true
 		state := p.findState(known.input)
 		state.isDeclared, state.rank = true, known.rank
 	}
@@ -266,8 +264,7 @@ func (s *Store) startFetches(ctx context.Context, fetches *sync.WaitGroup, lacke
 	for instance, state := range p.states {
 		isNeeded := state.isDeclared || time.Since(state.demandedAt) < demandTimeout
 		if state.cancel != nil {
-			// A successor does not end the fetch, or an input that is rebuilt faster than it crosses the link would never arrive.
-			if runningCount++; !isNeeded && !isLacked[instance.Partition] {
+			if runningCount++; !isNeeded {
 				state.cancel()
 			}
 		} else if !isNeeded {

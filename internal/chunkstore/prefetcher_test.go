@@ -1,7 +1,6 @@
 package chunkstore
 
 import (
-	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,18 +21,4 @@ func TestDeclaredInputHasAnyValueButTheNameOfAnotherSite(t *testing.T) {
 	} {
 		require.Equal(t, expected, store.isDeclared(model.JobSet{job}, name), name)
 	}
-}
-
-func TestRunningPrefetchOutlastsTheRecordOfASuccessor(t *testing.T) {
-	store := New(Config{Realm: "site-01", Peers: testNetwork{&testRealm{t: t}, "node"}})
-	t.Cleanup(store.stop)
-	newInput := func(name, runID string) model.Input {
-		return model.Input{Instance: api.Instance{Partition: name, RunID: runID}}
-	}
-	isCanceled := make(map[string]bool)
-	for _, name := range []string{"hq/model/kept", "hq/model/undeclared"} {
-		store.prefetcher.findState(newInput(name, "hq.1")).cancel = func() { isCanceled[name] = true }
-	}
-	store.startFetches(t.Context(), new(sync.WaitGroup), []declaredPartition{{input: newInput("hq/model/kept", "hq.2")}})
-	require.Equal(t, map[string]bool{"hq/model/undeclared": true}, isCanceled)
 }

@@ -47,7 +47,8 @@ func (s *tickScheduler) planClock() (isOutdated bool) {
 		// The round continues, because wants can arrive during each such append. Until then their deadlines are only too late.
 		s.recordTime(model.TypeClockRead, model.ClockRead{Time: now, ReadPosition: s.state.Position})
 	}
-	if s.clock.isUnconfirmed && !s.topology.Clock.Unconfirmed {
+	// The timers of the partitions are readings of the realm clock, so a step back would delay each poll by its size.
+	if s.clock.isUnconfirmed && !s.topology.Clock.Unconfirmed || s.clock.stepPosition < timeline.StepBackPosition {
 		s.markAllDirty()
 	}
 	*s.clock = clockSample{now, s.environment.Monotonic, s.state.Position, timeline.StepPosition, s.topology.Clock.Unconfirmed}

@@ -14,6 +14,8 @@ const (
 	maxAuditStepInstances = 200
 	// auditRepeatDelay precedes the repetition of an audit that has skipped an instance.
 	auditRepeatDelay = time.Minute
+	// auditRequestDelay precedes the wants for the partitions whose export an audit awaits.
+	auditRequestDelay = time.Minute
 )
 
 // audit compares the instances of another realm that this one has read with a new history of that realm.
@@ -35,6 +37,8 @@ type audit struct {
 	hasEnded   bool
 	// repeatAt is a monotonic time. It is 0 unless an instance was skipped.
 	repeatAt time.Duration
+	// requestAt is a monotonic time. It is 0 unless the audit awaits an export.
+	requestAt time.Duration
 }
 
 // auditHistory advances the audit of origin, and reports whether it has ended.
@@ -79,12 +83,14 @@ func (s *importScheduler) advanceAudit(key model.Key, origin string, current *au
 	if err != nil {
 		return err
 	}
-	lost, hasSkipped, err := s.listLostInstances(origin, inputs)
-	if hasSkipped || next.repeatAt > 0 {
+	lost, hidden, err := s.listLostInstances(origin, inputs)
+	next.requestAt = 0
+	if len(hidden) > 0 || next.repeatAt > 0 {
 		next.repeatAt = s.environment.Monotonic + auditRepeatDelay
 	}
 	if model.IsNotExported(err) {
-		return nil // The origin exports the partition again once it has read this realm's consumer streams.
+		s.requestExports(key, current, hidden)
+		return nil
 	}
 	isMirrorComplete := current.sourcePosition > 0 && mirror.Position >= current.sourcePosition
 	if err != nil || len(lost) > 0 && !isMirrorComplete {
@@ -108,6 +114,25 @@ func (s *importScheduler) advanceAudit(key model.Key, origin string, current *au
 		}
 	}
 	return nil
+}
+
+// requestExports makes the origin export the partitions hidden. It does so by itself once it has read this
+// realm's wants or consumer streams, unless restores have lost both the want and the run that a consumer names.
+func (s *importScheduler) requestExports(key model.Key, current *audit, hidden []string) {
+	if current.requestAt == 0 {
+		current.requestAt = s.environment.Monotonic + auditRequestDelay
+	}
+	if s.environment.Monotonic < current.requestAt {
+		return
+	}
+	current.requestAt = 0
+	decision := s.newDecision(key)
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(hidden))) {
+		if _, request := s.state.FindConfirmation(name); request == nil && !decision.IsFull() {
+			decision.CreateWant(model.ConfirmationIDPrefix+s.generateID(), model.WantCreated{Partition: name, Source: model.SourceConfirmation})
+		}
+	}
+	s.addUnlessEmpty(decision)
 }
 
 // listNextInputs returns the next instances of origin that runs have read, and advances progress past them. Live
@@ -159,9 +184,8 @@ func (s *importScheduler) addInputsOfFirstConsumer(inputsByRunID map[string]mode
 	})
 }
 
-// listLostInstances returns those of inputs that the mirror of origin does not have.
-func (s *importScheduler) listLostInstances(origin string, inputs []model.Input) (lost []api.Instance, hasSkipped bool, _ error) {
-	var hidden []string
+// listLostInstances returns those of inputs that the mirror of origin does not have, and the partitions that are not exported.
+func (s *importScheduler) listLostInstances(origin string, inputs []model.Input) (lost []api.Instance, hidden []string, _ error) {
 	var exportErr error
 	isVisited := make(map[api.Instance]bool)
 	for _, input := range inputs {
@@ -175,17 +199,17 @@ func (s *importScheduler) listLostInstances(origin string, inputs []model.Input)
 		case model.IsLost(err):
 			// The mirror keeps a deleted prefix only if both histories share it.
 		case err != nil && api.CodeOf(err) != api.CodeInvalidArgument:
-			return nil, false, err
+			return nil, nil, err
 		case !record.IsInstance(input.RunID):
 			lost = append(lost, input.Instance)
 		}
 	}
 	if len(hidden) == 0 {
-		return lost, false, nil
+		return lost, nil, nil
 	}
 	published, _, err := model.Reader(s.readExactVersion).ReadPublishedJobs(origin)
 	if slices.ContainsFunc(hidden, func(name string) bool { return published.DeclaresInput(s.state.Realm, name) }) {
 		err = exportErr
 	}
-	return lost, true, err
+	return lost, hidden, err
 }

@@ -20,9 +20,10 @@ func TestCutOffSiteBuildsFromWhatItHolds(t *testing.T) {
 
 // In seed 207, a want has lost its stale flag because the cut ended during its run. In seed 2385, a want of an early tick
 // has failed on a hidden input, and was repeated before that tick was due. In seed 3622, a site has tainted an optional input.
-// In seed 8003265, a want has waited behind a rebuild that awaited an undelivered input. In seed 9301645, a run reads a held instance without a cut.
+// In seed 8003265, a want has waited behind a rebuild that awaited an undelivered input.
+// In seed 9300761, a step back of the clock has delayed the poll of a requested input. In seed 9301645, a run reads a held instance without a cut.
 func TestCutOffSiteSeedsThatHaveFailed(t *testing.T) {
-	for _, seed := range []uint64{207, 2385, 3622, 8003265, 9301645} {
+	for _, seed := range []uint64{207, 2385, 3622, 8003265, 9300761, 9301645} {
 		runFleet(t, seed, (*fleet).runWithFinalCut)
 	}
 }

@@ -46,6 +46,11 @@ func TestWantHasAFlagWhileAResolvedForkHidesAnOmittedInput(t *testing.T) {
 	require.Positive(t, runFleet(t, 8002304, (*fleet).runRandomPipeline).counts["resolved_forks"])
 }
 
+// In this seed, restores of both realms lose the run of an input and its want, so nothing else makes headquarters export it again.
+func TestAuditRequestsAnInputThatIsNoLongerExported(t *testing.T) {
+	runFleet(t, 9202007, (*fleet).runRandomPipeline)
+}
+
 func TestOneSeedGivesOneTrace(t *testing.T) {
 	simulation.RunSeeds(t, 20, func(t *testing.T, seed uint64) {
 		first, second := runFleet(t, seed, (*fleet).runRandomPipeline), runFleet(t, seed, (*fleet).runRandomPipeline)
