@@ -13,4 +13,7 @@ A constant interval in an input had the same fault, and gets its unit when it is
 
 **Tests.** `TestBackfillCountsCompactTimesAsTimes` and `TestConstantInputCountsCompactTimesAsTimes`.
 
-**Cost.** Such a backfill is refused until its realm has format version 4.
+**A regression.** The first fix sent the unit unless the owner was known to be older. A reviewer's cut-off site of the previous release then never answered.
+The unit now needs a link with format version 4, and any other realm gets a list. The test is `TestBackfillNamesTheUnitOfItsTimesOnlyToARealmOfFormatVersion4`.
+
+**Cost.** For such a realm, a range that does not fit as a list is refused.

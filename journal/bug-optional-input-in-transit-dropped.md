@@ -9,6 +9,8 @@
 **Fix.** After `optional_after`, such an instance counts as undelivered for that consumer, so the rule for [held instances](held-instances.md) applies. If none is held, the run omits the input, and its instance is `stale`.
 Substituting the input only in the run was rejected on paper: the result would be due at once, and be rebuilt after each `optional_after`.
 
-**Tests.** `TestOptionalInputInTransitLeavesTheHeldInstanceInUse` and `TestWantIsStaleWhileAnOmittedInputIsInTransit`.
+A reviewer found that each later want waited for `optional_after` again, because the deadline counted from the want that repeats the run. That want now stands for a wait that has ended.
+
+**Tests.** `TestPartitionWaitsForAnOptionalInputInTransitOnce`, `TestOptionalInputInTransitLeavesTheHeldInstanceInUse` and `TestWantIsStaleWhileAnOmittedInputIsInTransit`.
 
 **Cost.** Each poll examines the consumers of an input in transit.

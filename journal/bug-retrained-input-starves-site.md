@@ -7,6 +7,7 @@
 **Cause.** A run always waited for the chunks of the latest instance.
 
 **Fix.** The scheduler remembers the instances for which a run has waited, and keeps fetching the first. Once it holds one, the later ones count as [undelivered](held-instances.md) for that run.
+The oracle showed that this run also satisfied wants that follow the successor. Its trace now covers only what the awaited instance did.
 
 **Undone.** Each new record also cancels a fetch for which no run waits. A change let that fetch end first. A reviewer showed that a large tainted model then kept its small successor from arriving before a cut.
 

@@ -47,6 +47,18 @@ func TestOptionalInputInTransitLeavesTheHeldInstanceInUse(t *testing.T) {
 	})
 }
 
+func TestPartitionWaitsForAnOptionalInputInTransitOnce(t *testing.T) {
+	runWithUplink(t, func(_ *testing.T, fleet *uplinkFleet, hq, site *testRealm) {
+		hq.applyJobs(newOptionalForecastJob(), newSiteJob("plan/{n}", "forecast/{n}"))
+		fleet.fetchedRunIDs.Store(fleet.buildLargeModel("hq/model/1"), nil)
+		latest := fleet.buildLargeModel("hq/model/1")
+		site.build("site/forecast/1")
+		site.buildWithin("site/forecast/1", 3*time.Second)
+		site.buildWithin("site/plan/1", 5*time.Second)
+		fleet.fetchedRunIDs.Store(latest, nil)
+	})
+}
+
 func TestWantIsStaleWhileAnOmittedInputIsInTransit(t *testing.T) {
 	runWithUplink(t, func(t *testing.T, fleet *uplinkFleet, hq, site *testRealm) {
 		hq.applyJobs(newOptionalForecastJob())
@@ -70,6 +82,7 @@ func TestInputThatIsRebuiltFasterThanItArrivesDelaysAWantOnce(t *testing.T) {
 		advanceTime(10 * time.Second)
 		latest := fleet.buildLargeModel("hq/model/1")
 		advanceTime(time.Minute)
+		laterID := site.createWant("site/forecast/1")
 		site.requireRunCount("site/forecast/1", 0)
 
 		fleet.fetchedRunIDs.Store(awaited, nil)
@@ -79,6 +92,7 @@ func TestInputThatIsRebuiltFasterThanItArrivesDelaysAWantOnce(t *testing.T) {
 		require.True(t, want.Stale)
 		site.requireInputRun("site/forecast/1", awaited)
 		site.requireRunCount("site/forecast/1", 1)
+		require.False(t, site.getWant(laterID).State.IsTerminal(), "it follows the later model")
 
 		fleet.fetchedRunIDs.Store(latest, nil)
 		site.requireIdle()

@@ -74,6 +74,7 @@ func TestEventWithAnUnreadableTimeMakesEveryTimeOfItsStreamStale(t *testing.T) {
 
 func TestBackfillCountsCompactTimesAsTimes(t *testing.T) {
 	runWithHeadquarters(t, func(t *testing.T, hq, site *testRealm, _ *atomic.Bool) {
+		hq.store.SetLinkFormat("site", format.V4)
 		scheduled := newJob("scheduled/{date}")
 		scheduled.Schedule = &api.Schedule{Cron: "@yearly", Partition: "scheduled/%Y%m%d"}
 		site.applyJobs(newTimedJob("days/{date}/{room}", "date", "%Y%m%d"), newTimedJob("hours/{hour}", "hour", "%Y%m%d%H"),
@@ -94,12 +95,23 @@ func TestBackfillCountsCompactTimesAsTimes(t *testing.T) {
 		}
 		require.Equal(t, 2, call(t, hq.CreateBackfill, api.CreateBackfillRequest{Partition: "site*/named/{202612..202701}", DryRun: true}).TotalCount)
 		require.Equal(t, 71, call(t, hq.CreateBackfill, api.CreateBackfillRequest{Partition: "site/serials/{20270131..20270201}", DryRun: true}).TotalCount)
+	})
+}
 
-		hq.store.SetLinkFormat("site", format.V3)
-		request := api.CreateBackfillRequest{Partition: "site/named/{202612..202701}"}
-		requireRefusal(t, hq.CreateBackfill, request, api.CodeFailedPrecondition, `upgrade every node of realm "site"`)
-		request.Partition = "site/named/{202701..202702}"
-		require.Equal(t, request.Partition, call(t, hq.CreateBackfill, request).Partition)
+func TestBackfillNamesTheUnitOfItsTimesOnlyToARealmOfFormatVersion4(t *testing.T) {
+	runWithHeadquarters(t, func(t *testing.T, hq, site *testRealm, _ *atomic.Bool) {
+		site.applyJobs(newJob("days/{day}"))
+		advanceTime(time.Second)
+		short, long := api.CreateBackfillRequest{Partition: "site/days/{20270131..20270201}"}, api.CreateBackfillRequest{Partition: "site/days/{20250101..20261231}", DryRun: true}
+		// A link that has not connected since a restart has version 0.
+		for _, version := range []format.Version{0, format.V3} {
+			hq.store.SetLinkFormat("site", version)
+			require.Equal(t, "site/days/{20270131,20270201}", call(t, hq.CreateBackfill, short).Partition)
+			requireRefusal(t, hq.CreateBackfill, long, api.CodeFailedPrecondition, "split it")
+		}
+		hq.store.SetLinkFormat("site", format.V4)
+		require.Equal(t, "site/days/{20270131..20270201:day}", call(t, hq.CreateBackfill, short).Partition)
+		require.Equal(t, 730, call(t, site.CreateBackfill, long).TotalCount)
 	})
 }
 

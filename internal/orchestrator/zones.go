@@ -20,11 +20,28 @@ func (q *query) resolveRange(kind model.Kind, text string) (_ string, err error)
 		}
 	}
 	if partition.HasCompactInterval(text) {
-		if err := q.requireFormatV4(text, "request each year, month or day separately, or write the values as a list"); err != nil {
+		if text, err = q.adaptCompactIntervals(text); err != nil {
 			return text, err
 		}
 	}
 	return q.resolveZone(text)
+}
+
+// adaptCompactIntervals replaces the intervals with a unit by lists, unless the local realm and the owner are known to have format version 4.
+func (q *query) adaptCompactIntervals(text string) (string, error) {
+	status, err := q.readConfirmedStatus()
+	owner := partition.Realm(text)
+	if err != nil || status.FormatVersion >= int(format.V4) && (owner == status.Realm || slices.ContainsFunc(status.Links, func(link api.LinkStatus) bool {
+		return link.Realm == owner && link.FormatVersion >= int(format.V4)
+	})) {
+		return text, err
+	}
+	listed, fits := partition.ListCompactIntervals(text)
+	if !fits {
+		return text, api.Errorf(api.CodeFailedPrecondition, "partition range %.255q is too long for a list, and realm %q is not known to have format version %d; "+
+			"split it into ranges of up to 300 values, or send it to an upgraded node of that realm", text, owner, format.V4)
+	}
+	return listed, nil
 }
 
 // resolveZone returns the range of a backfill or taint with as much of its partitions' partition.LocalTime
@@ -43,17 +60,9 @@ func (q *query) resolveZone(text string) (string, error) {
 	if _, err := partition.ParseRealmRange(localized, math.MaxInt32); err != nil {
 		return text, err
 	}
-	if err := q.requireFormatV4(text, "request the times before and after the change of daylight saving separately, with their offsets in place of %z"); err != nil {
-		return text, err
-	}
-	return localized, nil
-}
-
-// requireFormatV4 returns an error with remedy if the local realm or the owner of the range text has an earlier format version.
-func (q *query) requireFormatV4(text, remedy string) error {
 	status, err := q.readConfirmedStatus()
 	if err != nil {
-		return err
+		return text, err
 	}
 	owner := partition.Realm(text)
 	if status.FormatVersion < int(format.V4) {
@@ -61,9 +70,10 @@ func (q *query) requireFormatV4(text, remedy string) error {
 	} else if !slices.ContainsFunc(status.Links, func(link api.LinkStatus) bool {
 		return link.Realm == owner && 0 < link.FormatVersion && link.FormatVersion < int(format.V4)
 	}) {
-		return nil
+		return localized, nil
 	}
-	return api.Errorf(api.CodeFailedPrecondition, "the times of partition range %.255q need format version %d; upgrade every node of realm %q, or %s", text, format.V4, owner, remedy)
+	return text, api.Errorf(api.CodeFailedPrecondition, "the local times of partition range %.255q need format version %d; upgrade every node of realm %q, "+
+		"or request the times before and after the change of daylight saving separately, with their offsets in place of %%z", text, format.V4, owner)
 }
 
 // findRangeJob is a jobspec.JobFinder.

@@ -11,7 +11,7 @@ const unitSeparator = ":"
 
 var (
 	numberIntervalSyntax  = regexp.MustCompile(`\{(\d{6,12})\.\.(\d{6,12})\}`)
-	compactIntervalSyntax = regexp.MustCompile(`\d:(?:month|day|hour|minute)\}`)
+	compactIntervalSyntax = regexp.MustCompile(`\{(\d+)\.\.(\d+:(?:month|day|hour|minute))\}`)
 )
 
 func parseCompactInterval(firstText, lastText string) (sequence, bool) {
@@ -39,3 +39,20 @@ func AddIntervalUnits(text string, findUnit func(first string) string) string {
 
 // HasCompactInterval reports whether an interval of the range text names its unit.
 func HasCompactInterval(text string) bool { return compactIntervalSyntax.MatchString(text) }
+
+// ListCompactIntervals returns the range text with a list, which every format version reads, for each interval that names its unit.
+func ListCompactIntervals(text string) (_ string, fits bool) {
+	text = compactIntervalSyntax.ReplaceAllStringFunc(text, func(interval string) string {
+		bounds := compactIntervalSyntax.FindStringSubmatch(interval)
+		times, _ := parseCompactInterval(bounds[1], bounds[2]) // An invalid interval has no values.
+		values := make([]string, min(max(times.count, 0), maxRangeBytes))
+		for index := range values {
+			values[index] = times.format(index)
+		}
+		if len(values) == 1 {
+			return values[0]
+		}
+		return "{" + strings.Join(values, ",") + "}"
+	})
+	return text, len(text) <= maxRangeBytes
+}

@@ -15,10 +15,10 @@ import (
 // maxAwaitedInstances bounds the instances of one input in schedulerCore.awaitedOutputs.
 const maxAwaitedInstances = 16
 
-// awaitedOutput says that a run has waited for the chunks of Input until the State was at position.
+// awaitedOutput says that a run has waited for the chunks of Input until the State was at position. Its inputs then had currentUntil in their coverage.
 type awaitedOutput struct {
 	model.Input
-	position api.Position
+	position, currentUntil api.Position
 }
 
 // transit names an instance whose chunks the realm lacks, and a local partition that needs it.
@@ -48,15 +48,15 @@ func (d *deliveryTracker) isOverdueTransit(consumer string, input model.Input) b
 }
 
 // recordAwaitedOutput also keeps the fetch of the first awaited instance of that input running, which a later record would end.
-func (s *schedulerCore) recordAwaitedOutput(consumer string, input model.Input) {
+func (s *schedulerCore) recordAwaitedOutput(consumer string, input model.Input, covered coverage) {
 	if s.awaitedOutputs[consumer] == nil {
 		s.awaitedOutputs[consumer] = make(map[string][]awaitedOutput)
 	}
 	awaited := s.awaitedOutputs[consumer][input.Partition]
 	if len(awaited) == 0 || awaited[len(awaited)-1].RunID != input.RunID {
-		awaited = append(awaited, awaitedOutput{Input: input})
+		awaited = append(awaited, awaitedOutput{})
 	}
-	awaited[len(awaited)-1].position = s.state.Position
+	awaited[len(awaited)-1] = awaitedOutput{input, s.state.Position, covered.currentUntil}
 	awaited = slices.DeleteFunc(awaited, func(earlier awaitedOutput) bool { return s.precedesWants(consumer, earlier) })
 	if len(awaited) > maxAwaitedInstances {
 		awaited = slices.Delete(awaited, 1, 2)
@@ -72,6 +72,24 @@ func (s *schedulerCore) hasAwaitedOutput(consumer, input string) bool {
 	})
 }
 
+// limitToAwaitedOutputs returns covered, which is that of the latest instances, for a run of consumer that reads an awaited
+// predecessor among inputs. A want that follows what this reflects waits for another transfer.
+func (s *wantScheduler) limitToAwaitedOutputs(consumer string, inputs []model.Input, covered coverage) (coverage, error) {
+	for _, input := range inputs {
+		awaited := s.awaitedOutputs[consumer][input.Partition]
+		index := slices.IndexFunc(awaited, func(candidate awaitedOutput) bool { return candidate.RunID == input.RunID })
+		if index < 0 || s.isUnresponsive(partition.Realm(input.Partition)) {
+			continue
+		}
+		if latest, err := s.lineage.ReadLatestInstance(input.Partition); err != nil {
+			return covered, err
+		} else if latest.RunID != input.RunID {
+			covered.currentUntil = min(covered.currentUntil, awaited[index].currentUntil)
+		}
+	}
+	return covered, nil
+}
+
 // precedesWants reports whether every want of consumer that has waited for awaited has ended.
 func (s *schedulerCore) precedesWants(consumer string, awaited awaitedOutput) bool {
 	target := s.state.Targets[consumer]
@@ -85,7 +103,9 @@ func (s *schedulerCore) isOverdueOptionalInput(consumer, input string) bool {
 		return false
 	}
 	job, values := s.state.ActiveJobs().FindJob(consumer)
-	if job == nil || len(job.Info.OptionalInputs) == 0 || !s.hasPassed(computeOptionalDeadline(target, job)) {
+	// The want that repeats a run with a held input shows that the partition has waited already.
+	hasWaited := slices.ContainsFunc(target.Wants, func(want *model.Want) bool { return want.PrecedingRunID != "" })
+	if job == nil || len(job.Info.OptionalInputs) == 0 || !hasWaited && !s.hasPassed(computeOptionalDeadline(target, job)) {
 		return false
 	}
 	scope := jobspec.InputScope{Job: job.Spec, Realm: s.state.Realm, Values: values, MatchRealms: func(pattern string) ([]string, error) {

@@ -9,7 +9,7 @@ import (
 
 // awaitsOutputs reports whether the chunks of one of inputs are still in another realm. A run would hold a slot and use its timeout meanwhile.
 // After a fetch has failed, it asks the owner once for the oldest want of target. The owner then checks the output, and rebuilds it if it is lost.
-func (s *wantScheduler) awaitsOutputs(v *vertex, target *model.Target, inputs []model.Input) (isWaiting bool, _ error) {
+func (s *wantScheduler) awaitsOutputs(v *vertex, target *model.Target, inputs []model.Input, covered coverage) (isWaiting bool, _ error) {
 	if s.environment.AwaitsOutput == nil {
 		return false, nil
 	}
@@ -18,7 +18,7 @@ func (s *wantScheduler) awaitsOutputs(v *vertex, target *model.Target, inputs []
 		answer, request := s.state.FindConfirmation(input.Partition)
 		if s.environment.AwaitsOutput(input) {
 			isWaiting = true
-			s.recordAwaitedOutput(v.name, input)
+			s.recordAwaitedOutput(v.name, input, covered)
 		} else if s.environment.LacksOutput(input) && answer.Position < target.Wants[0].Position {
 			isUnreachable, err := s.isUnreachable(partition.Realm(input.Partition))
 			if err != nil {

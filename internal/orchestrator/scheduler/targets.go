@@ -293,7 +293,7 @@ func (s *wantScheduler) prepareRun(v *vertex, target *model.Target, status *mode
 	if status.HasInstance() && !s.mayReplaceInstance(v, target, status, &ready.Resolution) {
 		return nil, nil
 	}
-	if isWaiting, err := s.awaitsOutputs(v, target, ready.Inputs); isWaiting || err != nil {
+	if isWaiting, err := s.awaitsOutputs(v, target, ready.Inputs, covered); isWaiting || err != nil {
 		return nil, err
 	}
 	if ready.hasSubstituteInput, err = s.hasSubstituteInput(ready.Inputs); err != nil {
@@ -302,6 +302,9 @@ func (s *wantScheduler) prepareRun(v *vertex, target *model.Target, status *mode
 	if ready.hasSubstituteInput && isRepeatedFailure(target, status) {
 		s.lineage.blocked.push(newPartitionKey(v.name))
 		return nil, nil
+	}
+	if covered, err = s.limitToAwaitedOutputs(v.name, ready.Inputs, covered); err != nil {
+		return nil, err
 	}
 	ready.trace = model.Trace{SourcePosition: max(covered.currentUntil, 1), HasStaleInputs: covered.isStale}
 	if built := status.Instance; built.RunID != "" {

@@ -22,8 +22,9 @@ func TestCutOffSiteBuildsFromWhatItHolds(t *testing.T) {
 // has failed on a hidden input, and was repeated before that tick was due. In seed 3622, a site has tainted an optional input.
 // In seed 8003265, a want has waited behind a rebuild that awaited an undelivered input.
 // In seed 9300761, a step back of the clock has delayed the poll of a requested input. In seed 9301645, a run reads a held instance without a cut.
+// In seed 9302152, such a run has satisfied a want that follows a late event of that instance.
 func TestCutOffSiteSeedsThatHaveFailed(t *testing.T) {
-	for _, seed := range []uint64{207, 2385, 3622, 8003265, 9300761, 9301645} {
+	for _, seed := range []uint64{207, 2385, 3622, 8003265, 9300761, 9301645, 9302152} {
 		runFleet(t, seed, (*fleet).runWithFinalCut)
 	}
 }
@@ -104,13 +105,13 @@ func (r *realm) checkInputInstance(started, used *run) {
 	if failed := planned.findLastRun(used.partition, factRunFailed); failed != nil && failed == planned.findLastRun(used.partition, factRunScheduled) {
 		r.counts["input/failed_rebuild"]++
 	}
-	current := planned.findInstance(used.partition)
+	current, mayReadHeld := planned.findInstance(used.partition), r.hasHadCut || r.hasAwaitedTransfer(started, used)
 	switch {
 	case current == used || !planned.hasRunFact(used, factRunSucceeded):
-	case !r.holdsOutput(current) && (r.hasHadCut || r.hasAwaitedTransfer(started, used)) && r.findHeldInstance(planned, used.partition) == used:
+	case !r.holdsOutput(current) && mayReadHeld && r.findHeldInstance(planned, used.partition) == used:
 		r.counts["input/undelivered_successor"]++
 		started.hasHeldInput = true
-	case r.isActive(featureLargeOutputs) && r.hasHadCut && r.Now() < r.lastFetchTime+maxPollDelay:
+	case r.isActive(featureLargeOutputs) && mayReadHeld && r.Now() < r.lastFetchTime+maxPollDelay:
 		// The chunks of a later instance have arrived since the last poll.
 	default:
 		r.reportViolation("run_replaced_input", "%s reads %s, but the current instance is %v", started, used, current)
