@@ -77,7 +77,9 @@ func (s *Shipper) isUplinkCarrier(node string) bool {
 func (h *linkHandler) isFiltered(remote, origin string) (bool, error) {
 	source, _, err := h.resolveSource(remote, origin)
 	if err == nil && source.NewFilter != nil {
-		_, err = source.NewFilter(nil, event.Mark{}).FindVerbatimEnd(h.store.ReadablePosition(origin))
+		if filter := source.NewFilter(nil, event.Mark{}); filter != nil {
+			_, err = filter.FindVerbatimEnd(h.store.ReadablePosition(origin))
+		}
 	}
 	if errors.Is(err, export.ErrFilterRequired) {
 		return true, nil

@@ -19,7 +19,7 @@ type Source struct {
 	// Limit returns the last position to serve and a channel that is closed when
 	// it changes. If Limit is nil, the whole log is served.
 	Limit func() (api.Position, <-chan struct{})
-	// NewFilter, unless nil, restricts the transfer to a receiver whose log includes anchor. The parameter subscriber may be nil.
+	// NewFilter, unless nil, restricts the transfer to a receiver whose log includes anchor. The parameter subscriber and the result may be nil.
 	NewFilter func(subscriber *Subscriber, anchor event.Mark) Filter
 }
 

@@ -133,14 +133,20 @@ func (e *Exporter) RestrictSource(source *transfer.Source, relayed *Mirror, remo
 	if relayed != nil {
 		origin = relayed.Origin
 		access.ExpectsPolicy = func() bool { return e.mayLackPolicy(relayed) }
-	} else if e.policy.FindUplink(remote) != nil {
-		return nil
 	}
+	isUplink := relayed == nil && e.policy.FindUplink(remote) != nil
 	log, err := e.loadView().OpenSnapshot(origin)
 	if err == nil && log.Log == nil {
 		err = fmt.Errorf("realm %q has no mirror of %.80q", e.config.Realm, origin)
 	}
+	if err != nil && isUplink {
+		return nil // The whole log needs no snapshot.
+	}
 	source.NewFilter = func(subscriber *transfer.Subscriber, anchor event.Mark) transfer.Filter {
+		// An uplink may read the whole log, but a copy that was filtered before has its own chain hash.
+		if isUplink && (subscriber == nil || !subscriber.IsFiltered) {
+			return nil
+		}
 		return log.NewFilter(access, subscriber, anchor)
 	}
 	return err
