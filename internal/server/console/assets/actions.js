@@ -105,7 +105,10 @@ const actions = {
       const { signal } = new AbortController();
       const { wants, isComplete } = await fetchOpenWants(await fetchJSON(formatItemPath("runs", id), {}, signal), signal);
       const names = wants.map((want) => want.id);
-      const canceled = formatNames(`This cancels ${isComplete ? "" : "at least "}${formatQuantity(names.length, "want")}.`, names);
+      const canceled = formatNames(
+        `This cancels ${isComplete ? "" : "at least "}${formatQuantity(names.length, "want")}.`,
+        names,
+      );
       const mayBeInput = wants.some((want) => want.source === "input" || want.source === "remote");
       return mayBeInput ? `${canceled}\nIt also fails every want for a partition that waits for this one as an input.` : canceled;
     },
