@@ -71,3 +71,12 @@ Of 10,200 further seeds, four disagreed. Three were bugs and are fixed. In seed 
 Of 13,000 later seeds, 39 failed because the oracle allowed a held input only in a cut. It now also allows one whose transfer the run's want has awaited.
 Two were bugs, of [the audit](bug-audit-awaits-export-for-good.md) and of [the polls](bug-step-back-delays-polls.md). In seed 9201259 of `TestRandomPipelinesAgreeWithTheOracle`, a want fails by the failure of an input
 whose own input had been replaced during that run. The want is repeated once the input is built. That was not changed.
+
+Of 10,000 seeds on the final code, four disagreed, and remain open:
+
+| Seed | Disagreement |
+| --- | --- |
+| 9505330 | After clock errors, cuts and failovers, a partition of an early tick stays built. The code before these changes fails it too. Its cause is not known |
+| 9505217 | A site shows a partition as `stale` although its own pending taint reaches it through partitions of headquarters. The same holds for it |
+| 9505842 | A taint reaches a later failure, as in seed 7001275 |
+| 9601488, with a final cut | A run reads a held input without a cut, directly after steps of the clock, and records that it is stale. Probably the step made the owner seem cut off |
