@@ -76,7 +76,7 @@ Of 10,000 seeds on the final code, four disagreed, and remain open:
 
 | Seed | Disagreement |
 | --- | --- |
-| 9505330 | After clock errors, cuts and failovers, a partition of an early tick stays built. The code before these changes fails it too. Its cause is not known |
-| 9505217 | A site shows a partition as `stale` although its own pending taint reaches it through partitions of headquarters. The same holds for it |
+| 9505330 | After clock errors, cuts and failovers, a partition of an early tick stays built. The code before these changes fails it too. Its tick has position 12, but the recorded range starts after 18 |
+| 9505217 | A site shows a partition as `stale` although its own pending taint reaches it through partitions of headquarters. The earlier code fails it too |
 | 9505842 | A taint reaches a later failure, as in seed 7001275 |
 | 9601488, with a final cut | A run reads a held input without a cut, directly after steps of the clock, and records that it is stale. Probably the step made the owner seem cut off |

@@ -62,6 +62,8 @@ type fleet struct {
 	lastID      int
 	trace       []traceLine
 	counts      map[string]int
+	// isKnownIssue leaves a violation to the caller of runFleet.
+	isKnownIssue bool
 }
 
 // traceLine is formatted only if the run fails.
@@ -88,10 +90,11 @@ func runFleet(t *testing.T, seed uint64, scenario func(*fleet)) (f *fleet) {
 			for _, r := range f.realms {
 				_ = r.store.machine.Close()
 			}
-			if f.Err() != nil || t.Failed() || simulation.IsTracing() {
+			isUnexpected := f.Err() != nil && !f.isKnownIssue
+			if isUnexpected || t.Failed() || simulation.IsTracing() {
 				_, _ = t.Output().Write([]byte(f.formatTrace()))
 			}
-			if f.Err() != nil {
+			if isUnexpected {
 				t.Errorf("seed %d %v: %v", seed, f.features, f.Err())
 			}
 		}()
