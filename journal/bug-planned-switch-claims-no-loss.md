@@ -9,7 +9,7 @@
 **Fix.** The command makes the claim only if the plan omits no fork archive. With `--planned` it refuses, before any fence, if the primary has an archive that the standby lacks.
 Without the flag it still hands over all else, so a standby that has joined after a fork can take over. A dry run without the primary's list fails as the request would.
 
-**The archive was not copied.** These designs were examined in the code, and none was built. A standby now [copies it earlier](bug-standby-misses-fork-archive.md).
+**Still open: the archive is not copied.** These designs were examined in the code, and none was built.
 
 | Design | Obstacle |
 | --- | --- |

@@ -6,12 +6,17 @@
 
 **Cause.** A link offered only the current history, so the standby skipped the archived one. By the time of the switch it cannot insert that before its successor.
 
-**Fix.** The standby never skips it. Before each transfer of a site's log, it asks for the first fork archive that continues its copy, and appends that to its current mirror.
-Once that has its watermark, it meets the fork and resolves it, as if it had been linked throughout. So no history is renumbered, and an unplanned promotion keeps the archive too.
+**Still open.** `promote --planned` refuses, and `TestKnownIssuePlannedSwitchCarriesAForkArchiveThatTheStandbyHasMissed` shows it.
 
-**Tests.** `TestPlannedSwitchKeepsTheForkArchivesThatArosePastACutStandby` on processes, and `TestStandbyIsOfferedOnlyAForkArchiveThatContinuesItsCopy`.
+## Failed attempt: pass through the archive
 
-**Cost.** Format version 4. One more round trip starts each transfer of a mirror to a standby. While it copies an archive, it serves that history as the current one, like a standby that lags.
+Before each transfer of a site's log, the standby asked for the first fork archive that continued its copy, and appended that to its current mirror. It then met the fork and resolved it, as if it had been linked throughout.
+That passed the finder's script. It was reverted, because an independent model tester showed five regressions, four of which come from serving a known archive as the current history:
 
-**Still open.** A standby that has passed the fork under an earlier release still lacks the archive, as does one whose next archive has a gap or does not continue its copy. The switch lists those.
-`TestKnownIssuePlannedSwitchCarriesAForkArchiveThatTheStandbyHasPassed` shows it.
+- A demoted headquarters with retention answered linearizable reads from a history that was lost long before, and called valid tokens lost.
+- The standby reported no lag while it had none of the site's current history.
+- An unplanned promotion at that time made the lost history current, and the site stopped shipping.
+- A returned headquarters archived one history twice, which renumbered the later archives.
+- An unreadable archive stopped the mirror of that site.
+
+A fix must copy the archive as a log of its own, beside the current mirror, and give it a place in the merged order.

@@ -43,4 +43,12 @@ kept busy, so the figures are far below those of [the idle machine](mqtt-ingesti
 | 1 | 31.9, 37.4, 31.5, 46.5 | 39.9, 37.0, 36.9, 36.9 | 46 to 72 | 56 to 60 |
 | 16 | 109, 112, 112, 119 | 82, 90, 113, 121 | 17.5 to 19.1 | 17.0 to 26.2 |
 
-The ranges overlap, so these runs neither show a cost nor exclude one of a tenth or two. The commit of each CONNECT is not measured.
+The ranges overlap, so these runs neither show a cost nor exclude one of a tenth or two. It was repeated on an idle machine of 32 cores, where the release 1fa8921 and commit 1a2240ba alternated.
+All figures rose from run to run, as its host withheld less time.
+
+| In flight per device | Release, thousand messages/s | After | CPU s per million, release | After |
+| --- | --- | --- | --- | --- |
+| 1 | 108, 130, 167 | 125, 145, 154 | 105, 98, 87 | 105, 98, 96 |
+| 16 | 390, 476, 483 | 415, 477, 478 | 33.8, 30.9, 31.6 | 33.9, 31.2, 31.8 |
+
+No cost shows with 16 in flight. With one, the quietest pair differs by 8%, which is within the spread. The commit of each CONNECT is not measured.

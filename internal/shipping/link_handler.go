@@ -21,7 +21,6 @@ import (
 	"github.com/kolvana/realmlog/internal/shipping/plan"
 	"github.com/kolvana/realmlog/internal/shipping/replica"
 	"github.com/kolvana/realmlog/internal/store"
-	"github.com/kolvana/realmlog/internal/store/machine"
 	"github.com/kolvana/realmlog/internal/store/peercall"
 	"github.com/kolvana/realmlog/internal/transport/mux"
 )
@@ -147,10 +146,6 @@ func (h *linkHandler) ServeTransfer(ctx context.Context, carried *link.Link, str
 		options.TailDelay = uploadTailDelay
 	}
 	err := transfer.Serve(ctx, stream, func(origin string) (transfer.Source, error) {
-		if query, isQuery := machine.DecodeArchiveQuery(origin); isQuery && h.policy.IsOwnStandby(carried.ID.Realm) {
-			source, lineage, err := h.resolveArchiveQuery(query)
-			return source, errors.Join(err, mirroring.WriteLineage(stream, lineage))
-		}
 		isCritical.Store(origin == h.config.Realm && h.policy.IsOwnStandby(carried.ID.Realm))
 		if origin != h.config.Realm {
 			go h.cancelOnNewGeneration(ctx, replica.ReadOrigin(h.store, origin), cancel)
@@ -183,13 +178,6 @@ func (h *linkHandler) resolveSource(remote, origin string) (source transfer.Sour
 		lineage, err = h.store.Lineage(origin)
 	}
 	return source, lineage, err
-}
-
-func (h *linkHandler) resolveArchiveQuery(query machine.ArchiveQuery) (transfer.Source, store.Lineage, error) {
-	if !h.store.Consensus().Status().Confirmed {
-		return transfer.Source{}, nil, fmt.Errorf("node %q is recovering", h.config.Node)
-	}
-	return mirroring.ResolveArchiveQuery(h.store.View(), query)
 }
 
 // cancelOnNewGeneration ends the relay of a mirror that has been replaced and would never grow again.

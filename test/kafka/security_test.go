@@ -95,7 +95,9 @@ func TestUsersAndGrantsApply(t *testing.T) {
 		for !slices.Contains(listIDs(records), granted[1]) {
 			records = append(records, f.pollRecords(member, 1)...)
 		}
-		require.Subset(t, listIDs(records), append(secret, granted...))
+		expected := slices.Concat(secret, granted)
+		received := slices.DeleteFunc(listIDs(records), func(id string) bool { return !slices.Contains(expected, id) })
+		require.Equal(t, expected, received)
 		for _, record := range records {
 			require.True(t, strings.HasPrefix(string(record.Key), "site-01/"), "%s", record.Key)
 		}

@@ -140,9 +140,6 @@ func (w *writer) newLinkOptions(attempt replica.Attempt) (options transfer.Fetch
 }
 
 func (w *writer) fetchFromLink(ctx context.Context, attempt replica.Attempt) (store.Lineage, error) {
-	if err := w.fetchMissedArchive(ctx, attempt); err != nil {
-		return nil, err
-	}
 	options, release := w.newLinkOptions(attempt)
 	defer release()
 	if block := options.PartialBlock; block != nil {

@@ -91,41 +91,15 @@ func TestPlannedSwitchCarriesFencesAndRetirements(t *testing.T) {
 	require.True(t, origin.IsFenced(buildLineage("fenced")))
 }
 
-// archiveMirror returns a headquarters whose fork archive has the 10 events of site.
-func archiveMirror(t *testing.T) (hq, site *machinetest.Node, _ api.ForkResolution) {
-	hq, site = machinetest.NewRealm(t, ownRealm, 0), machinetest.NewRealm(t, "site", 10)
+func TestKnownIssuePlannedSwitchCarriesAForkArchiveThatTheStandbyHasMissed(t *testing.T) {
+	disk, site := vfs.NewMemory(), machinetest.NewRealm(t, "site", 10)
+	hq, standby := machinetest.NewRealm(t, ownRealm, 0), machinetest.Open(t, machine.Config{FS: disk, Realm: standbyRealm})
 	hq.Mirror(site, 10)
 	hq.Commit(machine.EncodeFork("site", 0, "conflict", buildLineage("other")))
 	command, resolution, err := hq.View().PlanForkResolution("site", "")
 	require.NoError(t, err)
 	require.NoError(t, hq.Commit(command)[0].Err)
-	return hq, site, resolution
-}
-
-func TestStandbyIsOfferedOnlyAForkArchiveThatContinuesItsCopy(t *testing.T) {
-	hq, site, _ := archiveMirror(t)
-	for query, isOffered := range map[machine.ArchiveQuery]bool{
-		{Origin: "site"}:                         true,
-		{Origin: "site", End: site.ReadMark(5)}:  true,
-		{Origin: "site", End: site.ReadMark(10)}: true,
-		{Origin: "other"}:                        false,
-		{Origin: "site", End: hq.ReadMark(1)}:    false,
-		{Origin: "site", End: site.ReadMark(5), ArchivedEnd: site.ReadMark(10)}: false,
-	} {
-		decoded, isQuery := machine.DecodeArchiveQuery(query.Encode())
-		require.True(t, isQuery)
-		missed, err := hq.View().FindMissedArchive(decoded)
-		require.NoError(t, err)
-		require.Equal(t, isOffered, missed != nil && missed.End == site.ReadMark(10), query)
-	}
-}
-
-func TestKnownIssuePlannedSwitchCarriesAForkArchiveThatTheStandbyHasPassed(t *testing.T) {
-	hq, _, resolution := archiveMirror(t)
-	disk, current := vfs.NewMemory(), machinetest.NewRealm(t, "site", 0)
-	standby := machinetest.Open(t, machine.Config{FS: disk, Realm: standbyRealm})
-	current.AppendEvents("current", 5)
-	standby.Mirror(current, current.View().Position())
+	standby.Mirror(site, 5)
 	standby.Mirror(hq, hq.View().Position())
 	handover := describeHandover(t, hq)
 	missing, err := standby.View().ListMissingArchives(*handover)
@@ -134,7 +108,7 @@ func TestKnownIssuePlannedSwitchCarriesAForkArchiveThatTheStandbyHasPassed(t *te
 
 	promoted := changeRole(t, standby, disk, machine.RoleChange{Realm: ownRealm, IncarnationID: machine.NewPromotionID("first"), Handover: handover})
 	_, err = promoted.View().ReadEvents(api.ReadEventsRequest{Realm: resolution.Archive})
-	knownissue.ExpectFailure(t, err == nil, "a standby that already has a later history cannot insert a fork archive before it")
+	knownissue.ExpectFailure(t, err == nil, "a fork archive that the standby has missed stays at the old data centre")
 }
 
 // A new field of the replicated state needs a decision in buildRoleManifest or adoptHandover, and then an entry here.
