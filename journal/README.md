@@ -208,3 +208,4 @@ Hashes from between eaad2ed and 4e80d14, and from between 95c02e4 and 4250d2a, n
 | [manual](manual.md) | How did the manual get below 22,000 words? |
 | [release-figures](release-figures.md) | What was measured on the first two releases? |
 | [held-instances](held-instances.md) | Which instance does a cut-off site read? |
+| [main-job-after-fixes](main-job-after-fixes.md) | Did the bug fixes slow the main job? |

@@ -72,7 +72,10 @@ Of 13,000 later seeds, 39 failed because the oracle allowed a held input only in
 Two were bugs, of [the audit](bug-audit-awaits-export-for-good.md) and of [the polls](bug-step-back-delays-polls.md). In seed 9201259 of `TestRandomPipelinesAgreeWithTheOracle`, a want fails by the failure of an input
 whose own input had been replaced during that run. The want is repeated once the input is built. That was not changed.
 
-Of 10,000 seeds on the final code, four disagreed, and remain open:
+An independent model checker found that allowance justified, but too loose: it did not require the flag `stale`. The check `want_held_input` now does. In 300 seeds, it catches a run that drops that flag 15 times,
+and a want that drops it 7 times; neither was caught before. Disabling `limitToAwaitedOutputs` still goes unnoticed.
+
+Of 10,000 seeds before that check, four disagreed, and remain open:
 
 | Seed | Disagreement |
 | --- | --- |

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/vfs"
+	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 	"github.com/kolvana/realmlog/internal/store"
 	"github.com/kolvana/realmlog/internal/transport"
@@ -30,7 +31,8 @@ func TestLeadershipWaiterWakesAfterTheCancelOfAPlannedSwitch(t *testing.T) {
 	t.Cleanup(running.Wait)
 	waitUntil := func(condition func() bool) { require.Eventually(t, condition, time.Minute, 10*time.Millisecond) }
 	waitUntil(func() bool { return primary.Init(ctx) == nil || primary.Consensus().Status().Bootstrapped })
-	waitUntil(func() bool { return primary.CommitSupersession(ctx, nil) == nil && primary.IsSuperseded() })
+	waitUntil(func() bool { return primary.FormatVersion() == format.Newest })
+	waitUntil(func() bool { return primary.CommitHandoverFence(ctx, format.Newest) == nil && primary.IsSuperseded() })
 
 	n := &node{store: primary}
 	isLeader, changed := n.readLeadership()

@@ -244,7 +244,9 @@ func TestFenceKeepsTheHistoryAndAnUnknownHistoryIsRefused(t *testing.T) {
 	const unknownHistory = 0x100
 	require.Empty(t, readCode("site", 5, page.History))
 	require.Equal(t, api.CodeUnavailable, readCode("site", 50, unknownHistory), "another node may be ahead")
-	require.Equal(t, api.CodeUnavailable, readCode("site", 5, unknownHistory), "another node may have applied a resolved fork")
+	_, err = node.View().ReadEvents(api.ReadEventsRequest{Realm: "site", After: 5, History: unknownHistory, Stale: true})
+	require.Equal(t, api.CodeUnavailable, api.CodeOf(err), "another node may have applied a resolved fork")
+	waitUntil(t, "the majority has confirmed the loss", func() bool { return readCode("site", 5, unknownHistory) == api.CodeFailedPrecondition })
 	_, err = node.readEvents(api.ReadEventsRequest{Realm: "site", After: 5, History: unknownHistory})
 	require.Equal(t, api.CodeFailedPrecondition, api.CodeOf(err))
 	for _, realm := range []string{"hq", ""} {

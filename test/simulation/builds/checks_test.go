@@ -203,6 +203,7 @@ func (r *realm) checkSatisfiedWant(ended *want, answer api.Want) {
 		r.counts["want/stale"]++
 		r.checkStaleOutcomeIsNeeded(ended, instance, lower)
 	}
+	r.checkAwaitedInputFlag(ended, instance, answer)
 	if ended.knownByRealm != nil && !answer.Stale && !answer.Unconfirmed && !r.hasHadRestore() {
 		r.checkCausesInOtherRealms(ended, instance)
 		r.checkCutOffRealms(ended, instance)

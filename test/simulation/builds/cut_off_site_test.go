@@ -77,7 +77,7 @@ func (r *realm) fetchOutputs() {
 			continue
 		}
 		if !r.hasFaults || r.DrawBool(0.02) || instance.scheduled.Replaces == nil && r.DrawBool(0.5) {
-			r.fetchedRunIDs[instance.id], r.fetchTimes[instance.id], r.lastFetchTime = true, r.Now(), r.Now()
+			r.fetchedRunIDs[instance.id], r.fetchTimes[instance.id] = true, r.Now()
 		}
 	}
 }
@@ -106,12 +106,15 @@ func (r *realm) checkInputInstance(started, used *run) {
 		r.counts["input/failed_rebuild"]++
 	}
 	current, mayReadHeld := planned.findInstance(used.partition), r.hasHadCut || r.hasAwaitedTransfer(started, used)
+	if current != used && planned.hasRunFact(used, factRunSucceeded) && !r.hasHadCut {
+		started.awaitedInput = used
+	}
 	switch {
 	case current == used || !planned.hasRunFact(used, factRunSucceeded):
 	case !r.holdsOutput(current) && mayReadHeld && r.findHeldInstance(planned, used.partition) == used:
 		r.counts["input/undelivered_successor"]++
 		started.hasHeldInput = true
-	case r.isActive(featureLargeOutputs) && mayReadHeld && r.Now() < r.lastFetchTime+maxPollDelay:
+	case r.isActive(featureLargeOutputs) && mayReadHeld && r.wasLatestHeldAtLastPoll(planned, used):
 		// The chunks of a later instance have arrived since the last poll.
 	default:
 		r.reportViolation("run_replaced_input", "%s reads %s, but the current instance is %v", started, used, current)
@@ -123,6 +126,28 @@ func (r *realm) hasAwaitedTransfer(started, used *run) bool {
 	return slices.ContainsFunc(started.scheduled.WantIDs, func(id string) bool {
 		return r.wants[id] != nil && r.wants[id].createdAt <= r.fetchTimes[used.id]
 	})
+}
+
+// wasLatestHeldAtLastPoll reports whether no successor of used in facts has been held for maxPollDelay or longer.
+func (r *realm) wasLatestHeldAtLastPoll(facts snapshot, used *run) bool {
+	return facts.findLast(used.partition.realm(), func(f *fact) bool {
+		return f.kind == factRunSucceeded && f.run.partition == used.partition &&
+			(f.run == used || r.holdsOutput(f.run) && r.fetchTimes[f.run.id]+maxPollDelay <= r.Now())
+	}).run == used
+}
+
+// checkAwaitedInputFlag verifies that a want says stale if a run in its lineage has read a replaced instance without a cut.
+// The oracle at the position of the want cannot tell, because the successor can follow that position.
+func (r *realm) checkAwaitedInputFlag(ended *want, instance *run, answer api.Want) {
+	if answer.Stale || ended.partition.realm() != r.name {
+		return
+	}
+	for _, ancestor := range listLineage(instance) {
+		if ancestor.awaitedInput != nil && ancestor.partition.realm() == r.name {
+			r.reportViolation("want_held_input", "want %s/%s is satisfied by %s without the flag stale, but %s has read %s, whose successor was known",
+				r.name, ended.id, instance, ancestor, ancestor.awaitedInput)
+		}
+	}
 }
 
 // requireBuildsInACut cuts one link, and requires an outcome for each partition whose inputs its site holds or can build.

@@ -102,6 +102,8 @@ type run struct {
 	hasRandomFailure bool
 	// hasHeldInput is true if the run reads an instance whose successor had not arrived.
 	hasHeldInput bool
+	// awaitedInput is an input whose successor was known when the run was planned without a cut, or nil.
+	awaitedInput *run
 	// isCanceled is true once a client has asked for that.
 	isCanceled bool
 	// hasFailed is also true for an attempt that is not the last.

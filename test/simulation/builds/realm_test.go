@@ -46,10 +46,9 @@ type realm struct {
 	restoreSerial int
 	// lastExportTime is when a partition of headquarters last became readable.
 	lastExportTime time.Duration
-	// fetchedRunIDs has the runs of headquarters whose chunks a site holds. They arrived at fetchTimes, and the last of them at lastFetchTime.
+	// fetchedRunIDs has the runs of headquarters whose chunks a site holds. They arrived at fetchTimes.
 	fetchedRunIDs map[string]bool
 	fetchTimes    map[string]time.Duration
-	lastFetchTime time.Duration
 
 	store     *store
 	exporter  *replica.Exporter
